@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,6 +22,7 @@ import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.night.Night;
 import org.deskfarm.lab.night.Nights;
 import org.deskfarm.lab.office.Hardware;
+import org.deskfarm.lab.office.Hosting;
 import org.deskfarm.lab.office.OfficeForecast;
 import org.deskfarm.lab.office.OfficeModel;
 import org.deskfarm.lab.office.Premises;
@@ -72,6 +74,18 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
 
   @Option(names = "--disk-speed", paramLabel = "SIZE", description = "A second. Default: 100MB.")
   private Size diskSpeed = new Size(100_000_000);
+
+  @Option(
+      names = "--read-speed",
+      paramLabel = "SIZE",
+      description = "At full size: a second, if reads are limited apart from --disk-speed.")
+  private Size readSpeed = new Size(0);
+
+  @Option(
+      names = "--peers-per-machine",
+      paramLabel = "N",
+      description = "At full size: so many pool their cores and disks, as on a bed. Default: 1.")
+  private int peersPerMachine = 1;
 
   @Option(names = "--port-gbit", paramLabel = "N", description = "Each PC's port. Default: 1.")
   private double portGigabits = 1;
@@ -128,6 +142,12 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
       paramLabel = "N",
       description = "At full size: more jobs over the same input, at a lower priority.")
   private int otherJobs;
+
+  @Option(
+      names = "--kill-leader",
+      paramLabel = "SECONDS",
+      description = "At full size: so far into the job. May be given several times.")
+  private List<Double> leaderKills = List.of();
 
   @Option(
       names = "--incremental",
@@ -250,7 +270,15 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
         "--map-once needs --full-size, and no --incremental");
     checkFullSize();
     var job =
-        new Scenario.Job(readBytes, cpuPerGigabyte, start, maps, reducers, incremental, !mapOnce);
+        new Scenario.Job(
+            readBytes,
+            cpuPerGigabyte,
+            start,
+            maps,
+            reducers,
+            incremental,
+            !mapOnce,
+            leaderKills.stream().map(at -> Duration.ofMillis(Math.round(1_000 * at))).toList());
     Trace absences =
         trace == null ? new Trace(List.of()) : Trace.read(trace, hardware().floorsInOrder());
     var scenario =
@@ -279,6 +307,12 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
         fullSize || (exodus == null && otherJobs == 0),
         "--exodus and --other-jobs need --full-size");
     require(
+        fullSize || (leaderKills.isEmpty() && readSpeed.bytes() == 0 && peersPerMachine == 1),
+        "--kill-leader, --read-speed and --peers-per-machine need --full-size");
+    require(
+        leaderKills.stream().allMatch(at -> at >= 0 && at <= 86_400),
+        "--kill-leader must be from 0 to 86400");
+    require(
         otherJobs >= 0 && otherJobs <= MOST_OTHER_JOBS,
         "--other-jobs must be from 0 to " + MOST_OTHER_JOBS);
     require(exodus == null || office != Scenario.Routine.CALM, "a calm office has no --exodus");
@@ -299,10 +333,24 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
     require(diskSpeed.bytes() >= 1_000_000, "--disk-speed must be 1MB at least");
     require(portGigabits >= 0.01 && portGigabits <= 400, "--port-gbit must be from 0.01 to 400");
     require(trunkGigabits >= 0.01 && trunkGigabits <= 1e4, "--trunk-gbit must be 0.01 to 10000");
+    require(
+        readSpeed.bytes() == 0 || readSpeed.bytes() >= 1_000_000,
+        "--read-speed must be 1MB at least");
+    require(
+        peersPerMachine >= 1 && peersPerMachine <= 100,
+        "--peers-per-machine must be from 1 to 100");
     long port = (long) (portGigabits * 1e9);
     long trunk = (long) (trunkGigabits * 1e9);
     var processor = new Processor(cores, coreSpeed, networkCpu);
-    return new Hardware(peers, processor, disk.bytes(), diskSpeed.bytes(), port, trunk, premises());
+    return new Hardware(
+        peers,
+        processor,
+        disk.bytes(),
+        diskSpeed.bytes(),
+        port,
+        trunk,
+        premises(),
+        new Hosting(peersPerMachine, readSpeed.bytes()));
   }
 
   private Premises premises() {

@@ -77,13 +77,17 @@ final class SimReport {
     }
     json.addProperty("roofline_minutes", night.rooflineSeconds() / 60);
     json.addProperty("leader_longest_action_ms", night.leader().longestActionMillis());
-    json.addProperty("leader_cores", night.leader().cores());
+    json.addProperty("leader_cores", night.leader().busy());
+    json.addProperty("leader_steps", night.leader().steps());
+    json.addProperty("leader_measured_cores", night.leader().measuredCores());
+    json.addProperty("leader_changes", night.leader().changes());
     json.addProperty("leader_sent_mb", night.leader().sentBytes() / 1_000_000);
     json.addProperty("leader_heap_mb", night.leader().heapBytes() / 1_000_000);
+    json.add("phases", PhaseTable.json(night.phases()));
     return json;
   }
 
-  static TextTable text(Nights.Result result) {
+  static String text(Nights.Result result) {
     TextTable table = text(result.days());
     NightReport night = result.worst();
     NightReport.Leader leader = night.leader();
@@ -100,10 +104,11 @@ final class SimReport {
     table.row("  finished maps run again", night.job().getFigures().getFinishedMapsRerun());
     table.row("  input read where it lay", Units.percent(night.localReadShare()));
     table.row("The leader's longest action", Math.round(leader.longestActionMillis()) + " ms");
-    table.row("  its cores", String.format(Locale.ROOT, "%.2f", leader.cores()));
+    table.row("  its thread was busy", Units.percent(leader.busy()));
+    table.row("  changes of leader", leader.changes());
     table.row("  sent", Units.bytes(leader.sentBytes()));
     table.row("  memory", Units.bytes(leader.heapBytes()));
-    return table;
+    return table + "\n" + PhaseTable.text(night.phases());
   }
 
   static TextTable text(OfficeForecast forecast) {

@@ -22,7 +22,12 @@ final class FlowRoute implements World.Route {
   }
 
   @Override
-  public void touchDisk(Station at, long bytes) {
+  public void readDisk(Station at, long bytes) {
+    demand.add(NightPc.of(at).reads, (double) bytes);
+  }
+
+  @Override
+  public void writeDisk(Station at, long bytes) {
     demand.add(NightPc.of(at).drive, (double) bytes);
   }
 

@@ -19,7 +19,7 @@ final class Gauges {
 
   Gauges(Site site) {
     this.site = site;
-    leaderNanos = site.seat.chargedNanos;
+    leaderNanos = site.seat.loop.chargedNanos;
     Stream.concat(
             Stream.of(
                     site.backbone.intoFloor,
@@ -35,9 +35,9 @@ final class Gauges {
     List<NightPc> present = site.pcs.stream().filter(NightPc::awake).toList();
     double seconds = (job.getElapsedMillis() - readAt) / 1_000.0;
     readAt = job.getElapsedMillis();
-    double leaderSeconds = (site.seat.chargedNanos - leaderNanos) / 1e9;
-    leaderNanos = site.seat.chargedNanos;
-    site.attempts.removeIf(attempt -> !attempt.running());
+    double leaderSeconds = (site.seat.loop.chargedNanos - leaderNanos) / 1e9;
+    leaderNanos = site.seat.loop.chargedNanos;
+
     String office =
         String.format(
             Locale.ROOT,
@@ -102,7 +102,9 @@ final class Gauges {
   }
 
   private long attempts(Stage stage) {
-    return site.attempts.stream().filter(each -> each.stage == stage && each.pc.awake()).count();
+    return site.attempts.stream()
+        .filter(each -> each.stage == stage && each.running() && each.pc.awake())
+        .count();
   }
 
   private double percent(Stream<Resource> resources, double seconds) {

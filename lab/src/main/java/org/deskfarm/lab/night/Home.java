@@ -111,6 +111,15 @@ final class Home implements ModelTasks.Gatherer {
     return fetchedBytes;
   }
 
+  /** Of those, what found no room in memory, and was written to the disk. */
+  double spilledBytes() {
+    return spilled(fetchedBytes);
+  }
+
+  private double spilled(double bytes) {
+    return Math.max(0, bytes - pc.info.getSlots() * RiskCosts.PIECE_MEMORY_BYTES);
+  }
+
   private void regather() {
     Set<Integer> wanted = new TreeSet<>(ordered);
     wanted.addAll(inUse.values());
@@ -134,16 +143,25 @@ final class Home implements ModelTasks.Gatherer {
     station.ask(
         Request.newBuilder().setJob(JobRequest.newBuilder().setMapOutputs(question)),
         reply -> {
-          MapOutputs news = reply.getJob().getMapOutputs();
-          stream.learn(question.getFrom(), news);
-          question.setFeed(news.getFeed()).setFrom(question.getFrom() + news.getEditionsCount());
-          complete = news.getComplete();
-          if (complete && rest != null) {
-            rest.run();
-          }
+          learn(reply.getJob().getMapOutputs());
           follow();
         },
         () -> station.loop.after(PAUSE_MILLIS, this::follow));
+  }
+
+  private void learn(MapOutputs news) {
+    int from = news.getFeed() == question.getFeed() ? question.getFrom() : 0;
+    if (stream.learn(from, news)) {
+      question.setFeed(news.getFeed()).setFrom(from + news.getEditionsCount());
+      complete = news.getComplete();
+      if (complete && rest != null) {
+        rest.run();
+      }
+    }
+  }
+
+  private RunStream.Mark listed() {
+    return stream.after(question.getFeed(), question.getFrom());
   }
 
   /** Brings every range nearer to what has been listed and sent, in one flow. */
@@ -153,7 +171,7 @@ final class Home implements ModelTasks.Gatherer {
     }
     ranges.values().forEach(range -> range.missed.removeIf(run -> !run.outOfReach()));
     wakeReduces();
-    long limit = Math.min(stream.sentBytes(), stream.after(question.getFrom()).bytes());
+    long limit = Math.min(stream.sentBytes(), listed().bytes());
     List<Range> batch = List.copyOf(ranges.values());
     double lacking = lacking(batch, limit);
     if (lacking == 0) {
@@ -161,7 +179,7 @@ final class Home implements ModelTasks.Gatherer {
       return;
     }
     double bytes = Math.min(lacking, LARGEST_BATCH_BYTES);
-    var demand = new ResourceDemand().add(pc.drive, bytes);
+    var demand = new ResourceDemand().add(pc.drive, spilled(fetchedBytes + bytes) - spilledBytes());
     site.receive(demand, pc, bytes, site.switched());
     stream.bring(demand, pc, bytes);
     site.run(
@@ -197,16 +215,16 @@ final class Home implements ModelTasks.Gatherer {
   }
 
   private void advance(Range range, long limit, double part) {
-    long place = limit - (long) ((limit - range.place) * (1 - part));
+    long place = Math.max(range.place, limit - (long) ((limit - range.place) * (1 - part)));
     range.missed.addAll(stream.outOfReach(range.place, place));
     range.place = place;
   }
 
   private void wakeReduces() {
-    RunStream.Mark end = stream.after(question.getFrom());
+    RunStream.Mark end = listed();
     for (var entry : List.copyOf(waiting.entrySet())) {
       Range range = requireNonNull(ranges.get(entry.getValue().range));
-      if (complete && range.place == end.bytes() && range.missed.isEmpty()) {
+      if (complete && range.place >= end.bytes() && range.missed.isEmpty()) {
         Consumer<Input> ready = requireNonNull(waiting.remove(entry.getKey())).ready;
         ready.accept(new Input(range.place * range.share, end.digest(), end.runs(), range.share));
       }
@@ -216,12 +234,12 @@ final class Home implements ModelTasks.Gatherer {
   private static double lacking(Collection<Range> some, long limit) {
     double bytes = 0;
     for (Range range : some) {
-      bytes += (limit - range.place) * range.share;
+      bytes += Math.max(0, limit - range.place) * range.share;
     }
     return bytes;
   }
 
   private double heldBytes() {
-    return -lacking(ranges.values(), 0);
+    return ranges.values().stream().mapToDouble(range -> range.place * range.share).sum();
   }
 }

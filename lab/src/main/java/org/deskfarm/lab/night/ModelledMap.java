@@ -62,7 +62,7 @@ final class ModelledMap extends TaskRun {
 
   @Override
   double cost(ResourceDemand demand) {
-    demand.add(pc.drive, localBytes * RiskCosts.STORED);
+    demand.add(pc.reads, localBytes * RiskCosts.STORED * RiskCosts.READ);
     double kept = shares == null ? 1 : bands().stream().mapToDouble(shares::of).sum();
     return work.warmUp((double) inputBytes) + site.costs.mapping((double) inputBytes, kept);
   }
@@ -70,7 +70,7 @@ final class ModelledMap extends TaskRun {
   @Override
   TaskOutput output() {
     Task task = order.getTask();
-    long emitted = (long) (inputBytes * RiskCosts.SHUFFLED);
+    long emitted = (long) (inputBytes * site.costs.shuffled);
     var output = TaskOutput.newBuilder();
     if (order.getName().getCheck()) {
       return output.addSplitHashes(ObjectIds.hash(order.getName().getSplits(0))).build();

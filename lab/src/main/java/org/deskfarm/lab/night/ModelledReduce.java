@@ -58,13 +58,12 @@ final class ModelledReduce extends TaskRun {
 
   @Override
   double cost(ResourceDemand demand) {
-    double cached = Math.min(1, RiskCosts.CACHED_BYTES / Math.max(1, home.fetchedBytes()));
-    demand.add(pc.drive, input.bytes() * (1 - cached));
     demand.add(
-        pc.drive,
-        baseBytes() + fetchedBaseBytes - Math.min(fetchedBaseBytes, RiskCosts.CACHED_BYTES));
+        pc.reads,
+        input.bytes() * RiskCosts.uncached(home.spilledBytes()) / Math.max(1, home.fetchedBytes()));
+    demand.add(pc.reads, baseBytes() + RiskCosts.uncached(fetchedBaseBytes));
     double folding = folds() ? site.costs.folding(foldedBytes + baseBytes()) : 0;
-    return work.warmUp((input.bytes() + baseBytes()) / RiskCosts.SHUFFLED)
+    return work.warmUp((input.bytes() + baseBytes()) / site.costs.shuffled)
         + folding
         + site.costs.reducing(input.bytes() - foldedBytes)
         + site.costs.reducingBase(
@@ -90,7 +89,7 @@ final class ModelledReduce extends TaskRun {
     long bytes =
         (long)
             ((input.bytes() + baseBytes() / RiskCosts.FOLDED)
-                / RiskCosts.SHUFFLED
+                / site.costs.shuffled
                 * RiskCosts.OUTPUT);
     long chunks = Math.ceilDiv(bytes, OUTPUT_CHUNK_BYTES);
     for (long i = 0; i < chunks; i++) {

@@ -112,6 +112,13 @@ public final class Night {
         state == null ? Roofline.of(site, history) : Roofline.ofNextNight(site, state);
     var gauges = new Gauges(site);
     seat.resetMeters();
+    site.seatLeader();
+    site.timesheet.begin();
+    long chargedBefore = seat.loop.chargedNanos;
+    site.scenario
+        .job()
+        .leaderKills()
+        .forEach(at -> site.timeline.after(at.toMillis(), () -> site.loseLeader(true)));
     long submittedAt = site.timeline.millis();
     JobStatus job = submit(seat, "/risk", 0);
     if (state != null) {
@@ -136,11 +143,15 @@ public final class Night {
     }
     state = site.scenario.job().incremental() ? StateFile.read(seat.snapshot()) : null;
     seat.stop();
+    double nanos = 1e6 * Math.max(1, job.getElapsedMillis());
     var leader =
         new NightReport.Leader(
-            seat.longestActionNanos / 1e6,
-            seat.cpuNanos / 1e6 / Math.max(1, job.getElapsedMillis()),
+            seat.loop.longestActionNanos / 1e6,
+            (seat.loop.chargedNanos - chargedBefore) / nanos,
+            seat.loop.steps,
+            seat.changes,
             seat.sentBytes,
+            seat.loop.cpuNanos / nanos,
             Math.max(0, heapBytes - liveHeapBytes()));
     return new NightReport(
         job,
@@ -152,7 +163,8 @@ public final class Night {
         (double) site.localInputBytes / Math.max(1, site.heldInputBytes),
         job.getMapsDone() == 0 ? 0 : site.shares(job.getJob()).unevenness(),
         site.falseDepartures,
-        leader);
+        leader,
+        site.timesheet.phases());
   }
 
   /** Starts the PCs that are there at the job's start, and plans who comes and goes after it. */

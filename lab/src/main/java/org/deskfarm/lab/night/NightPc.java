@@ -25,6 +25,13 @@ final class NightPc extends ModelPc {
 
   final Resource cores;
   final Resource drive;
+
+  /** The drive, unless reads are limited apart. */
+  final Resource reads;
+
+  /** What its tasks need to go on: its cores, or its slots if the cores are other peers' too. */
+  final Resource running;
+
   final Resource portIn;
   final Resource portOut;
 
@@ -36,7 +43,11 @@ final class NightPc extends ModelPc {
   /** It is off for the night, and can be woken. */
   boolean dozes;
 
+  /** It has the leader's seat. */
+  boolean leads;
+
   private final Site site;
+  private final boolean alone;
   private long sendingUntil;
   private Runnable comeBack = this::start;
 
@@ -55,8 +66,22 @@ final class NightPc extends ModelPc {
     ownLink.farFloor = floor;
     switchNumber = hardware.switchOf(number);
 
-    cores = site.flows.newResource(hardware.processor().cores());
-    drive = site.flows.newResource((double) hardware.diskBytesPerSecond());
+    int sharers = hardware.hosting().peersPerMachine();
+    alone = sharers == 1;
+    if (hardware.machineOf(number) == number) {
+      cores = site.flows.newResource(sharers * hardware.processor().cores());
+      drive = site.flows.newResource((double) sharers * hardware.diskBytesPerSecond());
+      reads =
+          hardware.hosting().readsApart()
+              ? site.flows.newResource((double) sharers * hardware.hosting().readBytesPerSecond())
+              : drive;
+    } else {
+      NightPc first = site.pcs.get(hardware.machineOf(number));
+      cores = first.cores;
+      drive = first.drive;
+      reads = first.reads;
+    }
+    running = alone ? cores : site.flows.newResource(hardware.processor().slots());
     portIn = site.flows.newResource(hardware.portBytesPerSecond());
     portOut = site.flows.newResource(hardware.portBytesPerSecond());
     stirred();
@@ -77,6 +102,9 @@ final class NightPc extends ModelPc {
   }
 
   void undergo(Trace.Event event) {
+    if (leads && !event.bringsBack()) {
+      site.loseLeader(event == Trace.Event.CRASH || event == Trace.Event.LEAVE);
+    }
     switch (event) {
       case JOIN, WAKE, HEAL -> {
         comeBack.run();
@@ -117,6 +145,7 @@ final class NightPc extends ModelPc {
 
   @Override
   protected void stirred() {
-    List.of(cores, drive, portIn, portOut).forEach(resource -> resource.setDown(!awake()));
+    (alone ? List.of(cores, drive, reads, portIn, portOut) : List.of(running, portIn, portOut))
+        .forEach(resource -> resource.setDown(!awake()));
   }
 }

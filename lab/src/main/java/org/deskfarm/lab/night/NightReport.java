@@ -1,5 +1,6 @@
 package org.deskfarm.lab.night;
 
+import java.util.List;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.lab.office.Bottleneck;
@@ -24,14 +25,25 @@ public record NightReport(
     double localReadShare,
     double unevenness,
     int falseDepartures,
-    Leader leader) {
+    Leader leader,
+    List<Phase> phases) {
 
   /**
-   * Measured while the job ran. Only the bytes sent are the same in every run of a seed.
+   * While the job ran. The last two are measured, so they differ between runs of a seed.
    *
+   * @param busy the share of the job's time for which its thread was
+   * @param steps the instructions that it was charged for
+   * @param measuredCores what it took of this machine, over the job's time
    * @param heapBytes what the seat held as the maps ended, or somewhat more
    */
-  public record Leader(double longestActionMillis, double cores, long sentBytes, long heapBytes) {}
+  public record Leader(
+      double longestActionMillis,
+      double busy,
+      long steps,
+      int changes,
+      long sentBytes,
+      double measuredCores,
+      long heapBytes) {}
 
   public boolean committed() {
     return job.getState() == JobState.COMMITTED;
@@ -60,6 +72,7 @@ public record NightReport(
         localReadShare,
         unevenness,
         falseDepartures,
-        leader);
+        leader,
+        phases);
   }
 }

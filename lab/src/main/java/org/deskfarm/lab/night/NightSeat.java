@@ -3,26 +3,17 @@ package org.deskfarm.lab.night;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.deskfarm.core.coordinator.Coordinator;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
-import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.store.state.Catalogue;
-import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CopyLabel;
 import org.deskfarm.format.wire.CopyPiece;
 import org.deskfarm.format.wire.JobRequest;
@@ -37,72 +28,54 @@ import org.deskfarm.format.wire.RequestId;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.StoreReply;
+import org.deskfarm.lab.office.Hardware;
 import org.deskfarm.lab.sim.Timeline;
-import org.deskfarm.lab.sim.VirtualLoop;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The product's coordinator on a PC of its own, which never leaves. Its actions take virtual time
- * at fixed prices, so that a seed replays exactly. What they really take is measured on the side.
+ * The product's coordinator, with a log that never fails. Each leader in turn has the same state,
+ * as its seat would.
  */
-final class NightSeat implements Replica.Log, Loop, Network.Receiver {
-  static final Contact CONTACT = Contact.newBuilder().setName("seat").setHost("seat").build();
-  static final Identity IDENTITY = new Identity(Identity.Role.PEER, CONTACT.getName());
-  static final int FLOOR = 0;
+final class NightSeat implements Replica.Log, Network.Receiver {
   static final Identity ANALYST = new Identity(Identity.Role.USER, "analyst");
 
   private static final long COMMIT_MILLIS = 5;
-  private static final long NANOS_PER_MESSAGE = 20_000;
-  private static final long NANOS_PER_BYTE = 30;
-  private static final long TURN_NANOS = 1_000_000;
 
-  /**
-   * More in one turn mean that the leader goes round in circles, and the clock would stand still.
-   */
-  private static final int MOST_ACTIONS_PER_PEER = 100;
-
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  final LeaderLoop loop;
+  final Seats seats;
 
   private final Timeline timeline;
-  private final RandomGenerator random;
-  private Coordinator coordinator;
-  private final Seating seating;
-  private Replica.@Nullable Leadership leadership;
-  private final Map<Long, Runnable> timers = new HashMap<>();
-  private final Deque<Runnable> ready = new ArrayDeque<>();
-  private boolean working;
-  private long lastTimer;
-  private long busyUntilNanos;
 
-  /** How many times the usual prices its actions take. */
+  /** Until it leads, and the counted one takes its state. */
+  private Coordinator coordinator;
+
+  private Replica counted;
+  private Replica.@Nullable Leadership leadership;
+  private Runnable askAgain = () -> {};
+
+  /** How many times the usual prices its messages take. */
   int slowness = 1;
 
-  /** The virtual time that all its actions have taken. */
-  long chargedNanos;
-
   /** Since the last {@link #resetMeters}. */
-  long cpuNanos;
-
-  long longestActionNanos;
   long sentBytes;
 
-  NightSeat(Timeline timeline, VirtualNetwork network, int peers) {
+  int changes;
+
+  NightSeat(Timeline timeline, VirtualNetwork network, Hardware hardware) {
     this.timeline = timeline;
-    random = timeline.random().split();
-    coordinator = new Coordinator(this);
-    VirtualNetwork.Port port = network.attach(new VirtualLoop(timeline), IDENTITY);
-    port.receiveWith(this);
-    port.listen(CONTACT);
-    seating =
-        Seating.newBuilder().setTerm(1).setLeader(CONTACT).addSeats(CONTACT).setSize(peers).build();
+    loop = new LeaderLoop(timeline, hardware.peers(), hardware.processor().speed());
+    coordinator = new Coordinator(loop);
+    counted = CountedCode.newCoordinator(loop);
+    seats = new Seats(timeline, network, hardware.peers(), this);
   }
 
   /** For what was stored so long before the night. Later records must not be older. */
   StoreReply load(StoreRecord.Builder record, Duration age) {
     var entry = LogRecord.newBuilder().setStore(record).setUser(ANALYST.name());
-    return accepted(coordinator.apply(entry.setTimeMillis(wallClock() - age.toMillis()).build()))
+    return accepted(
+            coordinator.apply(entry.setTimeMillis(loop.wallClock() - age.toMillis()).build()))
         .getStore();
   }
 
@@ -117,7 +90,7 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
   }
 
   List<ByteString> snapshot() {
-    return coordinator.snapshot();
+    return (leadership == null ? coordinator : counted).snapshot();
   }
 
   /** Before it leads. */
@@ -126,15 +99,34 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
   }
 
   void lead() {
-    leadership = coordinator.lead(this);
+    List<ByteString> state = coordinator.snapshot();
+    coordinator = new Coordinator(loop);
+    counted.restore(state);
+    leadership = counted.lead(this);
+  }
+
+  /** {@code noticed}: its connections close. Then {@code elected} runs as the next one begins. */
+  void loseLeader(boolean noticed, Runnable elected) {
+    if (!seating().hasLeader()) {
+      return;
+    }
+    changes++;
+    seats.loseLeader(
+        noticed,
+        () -> {
+          loop.execute(() -> leadership = counted.lead(this));
+          askAgain.run();
+          elected.run();
+        });
+    requireNonNull(leadership).depose();
+    loop.clear();
   }
 
   /** Lets go of all that it holds, so that its memory can be measured. */
   void stop() {
-    coordinator = new Coordinator(this);
+    counted = CountedCode.newCoordinator(loop);
     leadership = null;
-    timers.clear();
-    ready.clear();
+    loop.clear();
   }
 
   /** As a client, which waits for the answer. */
@@ -155,57 +147,51 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
           }
         };
     var id = RequestId.newBuilder().setCaller(1).setSerial(timeline.micros());
-    receive(
-        client,
-        Message.newBuilder().setRequest(Request.newBuilder().setId(id).setJob(request)).build());
+    var question = Message.newBuilder().setRequest(Request.newBuilder().setId(id).setJob(request));
+    askAgain = () -> receive(client, question.build());
+    if (seating().hasLeader()) {
+      askAgain.run();
+    }
     timeline.runUntil(() -> !replies.isEmpty(), Duration.ofHours(1).toMillis());
+    askAgain = () -> {};
     return accepted(replies.getFirst()).getJob().getStatus();
   }
 
   @Override
   public void receive(Link from, Message message) {
-    if (message.hasWhoLeads()) {
-      from.send(Message.newBuilder().setSeating(seating).build());
-    } else {
-      execute(
-          () -> {
-            charge(message.getSerializedSize());
-            requireNonNull(leadership).receive(from, message);
-          });
-    }
+    loop.execute(
+        () -> {
+          loop.charge(message.getSerializedSize(), slowness);
+          requireNonNull(leadership).receive(from, message);
+        });
   }
 
   @Override
   public void broken(Link link) {
-    execute(() -> requireNonNull(leadership).broken(link));
+    loop.execute(() -> requireNonNull(leadership).broken(link));
   }
 
-  void sent(Message message) {
+  /** Returns how long the message waits for the leader's thread. */
+  long sent(Message message) {
     sentBytes += message.getSerializedSize();
-    // An office has other seats too, which tell who leads however slow the leader is.
-    charge(message.getSerializedSize(), message.hasSeating() ? 1 : slowness);
-  }
-
-  /** How long it will take to get through what it has been given. */
-  long busyMillis() {
-    return Math.max(0, busyUntilNanos / 1_000_000 - timeline.millis());
+    loop.charge(message.getSerializedSize(), message.hasSeating() ? 1 : slowness);
+    return loop.busyMillis();
   }
 
   void resetMeters() {
-    cpuNanos = 0;
-    longestActionNanos = 0;
+    loop.resetMeters();
     sentBytes = 0;
   }
 
   @Override
   public void append(LogRecord record, Consumer<Reply> applied) {
-    after(COMMIT_MILLIS, () -> applied.accept(coordinator.apply(record)));
-    charge(record.getSerializedSize());
+    loop.punctually(COMMIT_MILLIS, () -> applied.accept(counted.apply(record)));
+    loop.charge(record.getSerializedSize(), slowness);
   }
 
   @Override
   public void read(Runnable read) {
-    after(COMMIT_MILLIS, read);
+    loop.punctually(COMMIT_MILLIS, read);
   }
 
   @Override
@@ -220,73 +206,7 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
 
   @Override
   public Seating seating() {
-    return seating;
-  }
-
-  @Override
-  public void execute(Runnable action) {
-    ready.add(action);
-    workSoon();
-  }
-
-  @Override
-  public void after(long millis, Runnable action) {
-    long timer = ++lastTimer;
-    timers.put(timer, action);
-    timeline.after(millis, () -> execute(requireNonNull(timers.remove(timer))));
-  }
-
-  private void workSoon() {
-    if (!working && !ready.isEmpty()) {
-      working = true;
-      timeline.atMicros(busyUntilNanos / 1_000, this::work);
-    }
-  }
-
-  /** As on a real loop, an action waits until those before it have had their time. */
-  private void work() {
-    long cpuBefore = THREADS.getCurrentThreadCpuTime();
-    long longest = 0;
-    int actions = 0;
-    while (!ready.isEmpty() && busyUntilNanos < 1_000 * timeline.micros() + TURN_NANOS) {
-      if (++actions > MOST_ACTIONS_PER_PEER * seating.getSize()) {
-        throw new IllegalStateException("the leader doesn't come to rest");
-      }
-      long before = System.nanoTime();
-      ready.remove().run();
-      longest = Math.max(longest, System.nanoTime() - before);
-    }
-    // The CPU clock is too dear to read for each action, and the other counts any pause.
-    long cpu = THREADS.getCurrentThreadCpuTime() - cpuBefore;
-    cpuNanos += cpu;
-    longestActionNanos = Math.max(longestActionNanos, Math.min(longest, cpu));
-    working = false;
-    workSoon();
-  }
-
-  @Override
-  public long now() {
-    return timeline.millis();
-  }
-
-  @Override
-  public long wallClock() {
-    return VirtualLoop.trueTime(timeline);
-  }
-
-  @Override
-  public RandomGenerator random() {
-    return random;
-  }
-
-  private void charge(int bytes) {
-    charge(bytes, slowness);
-  }
-
-  private void charge(int bytes, int times) {
-    long nanos = times * (NANOS_PER_MESSAGE + NANOS_PER_BYTE * bytes);
-    chargedNanos += nanos;
-    busyUntilNanos = Math.max(busyUntilNanos, 1_000 * timeline.micros()) + nanos;
+    return seats.seating();
   }
 
   private static Reply accepted(Reply reply) {

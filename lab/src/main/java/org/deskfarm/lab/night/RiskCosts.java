@@ -4,10 +4,13 @@ import org.deskfarm.lab.office.Prices;
 import org.deskfarm.lab.office.Processor;
 import org.deskfarm.lab.office.Scenario;
 
-/** What the risk job costs for each byte of input, as measured on the Desks bed. */
+/** What the risk job costs for each byte of input, as measured on real peers. */
 final class RiskCosts {
   static final double STORED = 0.245;
-  static final double SHUFFLED = 0.13;
+
+  /** Of the stored bytes, the columns that the job reads. */
+  static final double READ = 0.63;
+
   static final double OUTPUT = 0.013;
 
   /** A folded base, over the shuffle that it stands for. */
@@ -18,8 +21,11 @@ final class RiskCosts {
   /** A map whose output outgrows its memory writes runs of about this size. */
   static final long LARGEST_RUN_BYTES = 450_000_000;
 
+  /** The gathered pieces that {@code PieceMemory} keeps for each slot, with 4 GB for each. */
+  static final double PIECE_MEMORY_BYTES = 1e9;
+
   /** Of what a PC has just written, this much is read back from memory. */
-  static final double CACHED_BYTES = 2e9;
+  private static final double CACHED_BYTES = 2e9;
 
   // CPU seconds for each GB, of a job whose workers take 9 when both floors map.
   private static final double WORKERS = 9;
@@ -32,11 +38,22 @@ final class RiskCosts {
 
   private static final double GIGABYTE = 1e9;
 
+  // The shuffle's share of the input, as measured at two sizes. A longer history has longer ids.
+  private static final double SMALL_HISTORY = 400e9;
+  private static final double SMALL_SHUFFLE = 0.12;
+  private static final double LARGE_HISTORY = 60e12;
+  private static final double LARGE_SHUFFLE = 0.14;
+
+  final double shuffled;
+
   private final double scale;
   private final Processor processor;
 
   RiskCosts(Scenario scenario) {
     processor = scenario.hardware().processor();
+    double size =
+        Math.log(scenario.dataBytes() / SMALL_HISTORY) / Math.log(LARGE_HISTORY / SMALL_HISTORY);
+    shuffled = SMALL_SHUFFLE + (LARGE_SHUFFLE - SMALL_SHUFFLE) * Math.clamp(size, 0, 1);
     scale = scenario.job().cpuSecondsPerGigabyte() / WORKERS / processor.speed() / GIGABYTE;
   }
 
@@ -46,7 +63,7 @@ final class RiskCosts {
   }
 
   double reducing(double shuffledBytes) {
-    return scale * shuffledBytes / SHUFFLED * REDUCING;
+    return scale * shuffledBytes / shuffled * REDUCING;
   }
 
   /** Of which {@code busy} is the part that is one key's. */
@@ -68,5 +85,10 @@ final class RiskCosts {
   /** For what takes a standard core so many seconds. */
   double fixed(double seconds) {
     return seconds / processor.speed();
+  }
+
+  /** Of so many bytes that a PC has just written, those that it must read from its disk. */
+  static double uncached(double bytes) {
+    return Math.max(0, bytes - CACHED_BYTES);
   }
 }

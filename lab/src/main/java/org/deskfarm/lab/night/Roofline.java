@@ -70,7 +70,7 @@ record Roofline(double seconds, Bottleneck bottleneck) {
     Hardware hardware = site.scenario.hardware();
     RiskCosts costs = site.costs;
     double input = (double) history.chunks * ChunkCutter.DEFAULT_CHUNK_SIZE;
-    double shuffle = input * RiskCosts.SHUFFLED;
+    double shuffle = input * site.costs.shuffled;
     double both = 1 - (double) Arrays.stream(history.heldOnlyIn).sum() / history.chunks;
 
     double reducing = 0;
@@ -90,13 +90,16 @@ record Roofline(double seconds, Bottleneck bottleneck) {
           costs.mapping(input * whole, 1)
               + costs.mapping(input * halved, share)
               + 2 * costs.moving(moved);
-      double disks = input * (whole + halved) * RiskCosts.STORED + Replication.COPIES * band;
+      double read = input * (whole + halved) * RiskCosts.STORED * RiskCosts.READ;
+      double spilled =
+          Math.max(0, band - pcs * hardware.processor().slots() * RiskCosts.PIECE_MEMORY_BYTES);
       double leaving = whole * (1 - share) * shuffle;
       double trunk = Math.max(arriving, leaving) / hardware.zoneBytesPerSecond() / Hardware.PAYLOAD;
       limits.add(new Roofline(cpu / cores, Bottleneck.CORES));
       limits.add(
           new Roofline(
-              disks / disk(hardware, Math.max(storing[zone], Double.MIN_NORMAL)),
+              hardware.diskSeconds(read, Replication.COPIES * band + spilled * storing[zone] / pcs)
+                  / Math.max(storing[zone], Double.MIN_NORMAL),
               Bottleneck.DISKS));
       limits.add(new Roofline(trunk, Bottleneck.TRUNK));
       int floors = hardware.premises().floors() / awake.length;
@@ -108,7 +111,8 @@ record Roofline(double seconds, Bottleneck bottleneck) {
       limits.add(new Roofline(2 * band / uplinks, Bottleneck.SWITCHES));
       limits.add(new Roofline(moved / pcs / hardware.portBytesPerSecond(), Bottleneck.SWITCHES));
       double output = Replication.COPIES * share * input * RiskCosts.OUTPUT;
-      double reduceDisks = (pcs * uncached(band / pcs) + output) / disk(hardware, pcs);
+      double reduceDisks =
+          hardware.diskSeconds(pcs * RiskCosts.uncached(spilled / pcs), output) / pcs;
       reducing = Math.max(reducing, Math.max(costs.reducing(band) / cores, reduceDisks));
     }
     Roofline mapping = Collections.max(limits, Comparator.comparingDouble(Roofline::seconds));
@@ -122,22 +126,14 @@ record Roofline(double seconds, Bottleneck bottleneck) {
         Math.max(Double.MIN_NORMAL, (double) site.pcs.stream().filter(NightPc::couldWork).count());
     double input = (double) site.scenario.job().readBytes();
     double base = (double) StateRuns.objects(state.getBase()).mapToLong(ObjectRef::getSize).sum();
-    double recent = Math.max(0, input * RiskCosts.SHUFFLED - base / RiskCosts.FOLDED);
+    double recent = Math.max(0, input * site.costs.shuffled - base / RiskCosts.FOLDED);
     double unfolded = site.costs.reducing(recent);
     double cores =
         (site.costs.reducingBase(base, 0) + unfolded) / pcs / hardware.processor().cores();
     double disks =
-        (base + recent + Replication.COPIES * input * RiskCosts.OUTPUT) / disk(hardware, pcs);
+        hardware.diskSeconds(base + recent, Replication.COPIES * input * RiskCosts.OUTPUT) / pcs;
     return cores > disks
         ? new Roofline(cores, Bottleneck.CORES)
         : new Roofline(disks, Bottleneck.DISKS);
-  }
-
-  private static double disk(Hardware hardware, double pcs) {
-    return pcs * hardware.diskBytesPerSecond();
-  }
-
-  private static double uncached(double bytes) {
-    return Math.max(0, bytes - RiskCosts.CACHED_BYTES);
   }
 }

@@ -39,6 +39,9 @@ final class RunStream {
     private List<NightPc> holders = List.of();
     private boolean revoked = true;
 
+    /** By the newest feed, which may not have come to it yet. */
+    private boolean counted;
+
     private Run(long digest, long offset) {
       this.digest = digest;
       this.offset = offset;
@@ -68,11 +71,18 @@ final class RunStream {
     }
   }
 
+  private static final Mark START = new Mark(0, 0, 0);
+
   private final Site site;
   private final Map<Integer, NightPc> peers = new HashMap<>();
   private final Map<Long, Run> runs = new LinkedHashMap<>();
   private final RunReach reach;
-  private final List<Mark> marks = new ArrayList<>(List.of(new Mark(0, 0, 0)));
+
+  /** By feed, since each leader has its own. */
+  private final Map<Long, List<Mark>> marks = new HashMap<>();
+
+  private long newestFeed;
+  private boolean complete;
 
   // By floor: how many homes it has had, and from where they get their bytes.
   private final int[] homesOn;
@@ -95,16 +105,41 @@ final class RunStream {
             .toList();
   }
 
-  /** The answer to a home that had had {@code from} editions. */
-  void learn(int from, MapOutputs news) {
-    int known = Math.min(marks.size() - 1 - from, news.getEditionsCount());
+  /** The answer to a home that had had {@code from} editions. False if its feed has ended. */
+  boolean learn(int from, MapOutputs news) {
+    if (!marks.containsKey(news.getFeed())) {
+      beginFeed(news.getFeed());
+    }
+    if (news.getFeed() != newestFeed) {
+      return false;
+    }
+    int known = Math.min(newestMarks().size() - 1 - from, news.getEditionsCount());
     var fresh = news.getEditionsList().subList(known, news.getEditionsCount());
     FetchPlanner.editions(MapOutputs.newBuilder().addAllEditions(fresh).build())
         .forEach(this::learn);
+    if (news.getComplete() && !complete) {
+      complete = true;
+      runs.values().forEach(run -> run.revoked = !run.counted);
+    }
+    return true;
   }
 
-  Mark after(int editions) {
-    return marks.get(editions);
+  Mark after(long feed, int editions) {
+    return editions == 0 ? START : requireNonNull(marks.get(feed)).get(editions);
+  }
+
+  /** The runs keep their places, and so the homes what they have. */
+  private void beginFeed(long feed) {
+    newestFeed = feed;
+    marks.put(feed, new ArrayList<>(List.of(START)));
+    runs.values().forEach(run -> run.counted = false);
+    digest = 0;
+    counted = 0;
+    complete = false;
+  }
+
+  private List<Mark> newestMarks() {
+    return requireNonNull(marks.get(newestFeed));
   }
 
   long bytesOf(List<Long> digests) {
@@ -141,12 +176,13 @@ final class RunStream {
         send(run);
       }
     }
-    marks.add(new Mark(bytes, digest, counted));
+    newestMarks().add(new Mark(bytes, digest, counted));
   }
 
   private void count(Run run, boolean counts) {
-    if (run.revoked == counts) {
-      run.revoked = !counts;
+    run.revoked = !counts;
+    if (run.counted != counts) {
+      run.counted = counts;
       digest += counts ? run.digest : -run.digest;
       counted += counts ? 1 : -1;
     }

@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,7 +27,7 @@ import org.deskfarm.lab.sim.Timeline;
 import org.deskfarm.lab.sim.VirtualLoop;
 import org.deskfarm.lab.sim.VirtualNetwork;
 
-/** The modelled office on one night: its PCs, the links between them, and its one seat. */
+/** The modelled office on one night: its PCs, the links between them, and its seats. */
 final class Site implements World {
   /** A message takes this long, and longer behind a full port or a full trunk. */
   private static final long HOP_MILLIS = 1;
@@ -49,7 +49,8 @@ final class Site implements World {
   final RiskCosts costs;
   final ClaimKeys keys;
   final List<NightPc> pcs = new ArrayList<>();
-  final Set<TaskRun> attempts = new HashSet<>();
+  final Set<TaskRun> attempts = new LinkedHashSet<>();
+  final Timesheet timesheet = new Timesheet(this);
 
   final Backbone backbone;
 
@@ -74,7 +75,7 @@ final class Site implements World {
     timeline = new Timeline(seed);
     network = new VirtualNetwork(timeline);
     network.transit(this::transitMicros);
-    seat = new NightSeat(timeline, network, scenario.hardware().peers());
+    seat = new NightSeat(timeline, network, scenario.hardware());
     seat.state(
         scenario.hardware().premises().links().toBuilder()
             .addAllSettings(scenario.rules().policy().getSettingsList())
@@ -107,7 +108,7 @@ final class Site implements World {
 
   @Override
   public List<Contact> seeds() {
-    return List.of(NightSeat.CONTACT);
+    return seat.seating().getSeatsList();
   }
 
   @Override
@@ -118,6 +119,20 @@ final class Site implements World {
   @Override
   public NightPc at(Contact contact) {
     return pcs.get(Integer.parseInt(contact.getName()));
+  }
+
+  /** Draws the PC whose leaving will take the leader with it. */
+  void seatLeader() {
+    List<NightPc> present = pcs.stream().filter(NightPc::awake).toList();
+    if (!present.isEmpty()) {
+      present.get(timeline.random().nextInt(present.size())).leads = true;
+    }
+  }
+
+  /** {@code noticed}: its connections close. */
+  void loseLeader(boolean noticed) {
+    pcs.forEach(pc -> pc.leads = false);
+    seat.loseLeader(noticed, this::seatLeader);
   }
 
   /** The flow stands still while one of its PCs is away, and ends with its owner. */
@@ -181,18 +196,18 @@ final class Site implements World {
   }
 
   private long transitMicros(Identity from, Identity to, Message message) {
-    if (to.equals(NightSeat.IDENTITY)) {
+    if (Seats.isSeat(to)) {
       NightPc pc = pcs.get(Integer.parseInt(from.name()));
-      return 1_000 * delayMillis(pc.portOut, pc.floor, NightSeat.FLOOR);
+      return 1_000 * delayMillis(pc.portOut, pc.floor, Seats.FLOOR);
     }
     NightPc pc = pcs.get(Integer.parseInt(to.name()));
-    if (!from.equals(NightSeat.IDENTITY)) {
+    if (!Seats.isSeat(from)) {
       NightPc sender = pcs.get(Integer.parseInt(from.name()));
       return sender.sendingMicros(message) + 1_000 * delayMillis(pc.portIn, sender.floor, pc.floor);
     }
-    seat.sent(message);
+    long queued = seat.seats.leads(from.name()) ? seat.sent(message) : 0;
     falseDepartures += message.hasDismissal() && pc.steadyMillis() > WAKING_MILLIS ? 1 : 0;
-    return 1_000 * (seat.busyMillis() + delayMillis(pc.portIn, NightSeat.FLOOR, pc.floor));
+    return 1_000 * (queued + delayMillis(pc.portIn, Seats.FLOOR, pc.floor));
   }
 
   static List<Resource> links(Flows flows, int count, double bytesPerSecond) {

@@ -14,17 +14,20 @@ abstract class TaskRun extends AttemptSteps {
   final PcWork work;
   final Site site;
   final NightPc pc;
+  final long begunAt;
 
   /** Without its splits, which would be most of the simulator's memory. */
   final StartAttempt order;
 
   private Flows.@Nullable Flow computing;
+  private double cpuSeconds;
 
   TaskRun(PcWork work, StartAttempt order, TaskSlots.Ticket ticket) {
     super(work.station, ticket);
     this.work = work;
     site = work.site;
     pc = NightPc.of(station);
+    begunAt = site.timeline.millis();
     StartAttempt.Builder slim = order.toBuilder().clearRecipes();
     if (order.getTask().hasMap()) {
       slim.getTaskBuilder().getMapBuilder().clearSplits();
@@ -38,13 +41,19 @@ abstract class TaskRun extends AttemptSteps {
 
   abstract TaskOutput output();
 
+  /** The CPU time that it has had. */
+  final double computedSeconds() {
+    return computing == null ? 0 : cpuSeconds * computing.progress();
+  }
+
   @Override
   protected final void compute() {
     var demand = new ResourceDemand();
     double seconds = cost(demand);
     Runnable computed = () -> store(order, output());
-    computing =
-        site.run(station, demand.add(pc.cores, seconds).lasting(seconds), () -> after(0, computed));
+    cpuSeconds = seconds;
+    demand.add(pc.cores, seconds).add(pc.running, pc.running.equals(pc.cores) ? 0 : seconds);
+    computing = site.run(station, demand.lasting(seconds), () -> after(0, computed));
   }
 
   @Override
@@ -55,6 +64,7 @@ abstract class TaskRun extends AttemptSteps {
   @Override
   protected void ended(AttemptDone.Builder result) {
     site.attempts.remove(this);
+    site.timesheet.ended(this, result);
     if (computing != null) {
       computing.cancel();
     }

@@ -18,12 +18,33 @@ public record Hardware(
     long diskBytesPerSecond,
     long portBitsPerSecond,
     long trunkBitsPerSecond,
-    Premises premises) {
+    Premises premises,
+    Hosting hosting) {
   /** Measured: the share of a full link that is not headers. */
   public static final double PAYLOAD = 0.95;
 
   static final int PORTS_PER_SWITCH = 48;
   private static final int PORTS_PER_UPLINK = 10;
+
+  /** With a PC for each peer. */
+  public Hardware(
+      int peers,
+      Processor processor,
+      long diskBytes,
+      long diskBytesPerSecond,
+      long portBitsPerSecond,
+      long trunkBitsPerSecond,
+      Premises premises) {
+    this(
+        peers,
+        processor,
+        diskBytes,
+        diskBytesPerSecond,
+        portBitsPerSecond,
+        trunkBitsPerSecond,
+        premises,
+        Hosting.DESKTOPS);
+  }
 
   /** On two floors. */
   public Hardware(
@@ -64,12 +85,20 @@ public record Hardware(
             siteBits,
             premises.siteMillis(),
             premises.laptops(),
-            premises.dark()));
+            premises.dark()),
+        hosting);
   }
 
   /** How fast one PC can fetch to its disk. */
   double intakeBytesPerSecond() {
     return Math.min((double) diskBytesPerSecond, portBytesPerSecond());
+  }
+
+  /** How long one PC's disk takes to read and to write so much. */
+  public double diskSeconds(double read, double written) {
+    return hosting.readsApart()
+        ? Math.max(read / hosting.readBytesPerSecond(), written / diskBytesPerSecond)
+        : (read + written) / diskBytesPerSecond;
   }
 
   /** Of payload. */
@@ -99,6 +128,11 @@ public record Hardware(
     return (double) IntStream.range(0, peers).filter(this::stores).count() * diskBytes;
   }
 
+  /** The first of the peers that share this one's machine. */
+  public int machineOf(int pc) {
+    return pc - pc / premises.floors() % hosting.peersPerMachine() * premises.floors();
+  }
+
   public int switchOf(int pc) {
     return pc / premises.floors() / PORTS_PER_SWITCH * premises.floors() + floorOf(pc);
   }
@@ -106,13 +140,18 @@ public record Hardware(
   /** What the PC with this number says of itself. */
   public PeerInfo describe(int pc) {
     String name = Integer.toString(pc);
-    return PeerInfo.newBuilder()
-        .setContact(
+    var info = PeerInfo.newBuilder();
+    if (hosting.peersPerMachine() > 1) {
+      info.addCorePoolsBuilder()
+          .setId(1 + machineOf(pc))
+          .setCores(hosting.peersPerMachine() * processor.cores());
+    }
+    return info.setContact(
             Contact.newBuilder()
                 .setName(name)
                 .setHost(name)
                 .setFloor(premises.floorPath(floorOf(pc))))
-        .setMachine(name)
+        .setMachine(Integer.toString(machineOf(pc)))
         .setStoresNothing(!stores(pc))
         .setSwitchName(Integer.toString(switchOf(pc)))
         .setSlots(processor.slots())

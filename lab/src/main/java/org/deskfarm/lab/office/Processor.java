@@ -8,7 +8,7 @@ package org.deskfarm.lab.office;
  * @param networkSecondsPerGigabyte CPU time that a tunnel or the like adds, at both ends together
  */
 public record Processor(double cores, double speed, double networkSecondsPerGigabyte) {
-  int slots() {
+  public int slots() {
     return (int) Math.ceil(cores);
   }
 }

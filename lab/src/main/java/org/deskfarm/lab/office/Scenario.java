@@ -1,5 +1,7 @@
 package org.deskfarm.lab.office;
 
+import java.time.Duration;
+import java.util.List;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.lab.local.Trace;
@@ -77,6 +79,7 @@ public record Scenario(
    * @param readBytes how much of the newest claims it reads
    * @param maps how many it asks for, or 0; likewise {@code reducers}
    * @param incremental whether it keeps its work, and maps only each day's new claims
+   * @param leaderKills how far into a job at full size its leader is killed
    */
   public record Job(
       long readBytes,
@@ -85,7 +88,19 @@ public record Scenario(
       int maps,
       int reducers,
       boolean incremental,
-      boolean pure) {
+      boolean pure,
+      List<Duration> leaderKills) {
+    public Job(
+        long readBytes,
+        double cpuSecondsPerGigabyte,
+        Start start,
+        int maps,
+        int reducers,
+        boolean incremental,
+        boolean pure) {
+      this(readBytes, cpuSecondsPerGigabyte, start, maps, reducers, incremental, pure, List.of());
+    }
+
     public Job(
         long readBytes,
         double cpuSecondsPerGigabyte,
@@ -125,7 +140,8 @@ public record Scenario(
             (int) Math.ceil(share * job.maps),
             (int) Math.ceil(share * job.reducers),
             job.incremental,
-            job.pure);
+            job.pure,
+            job.leaderKills);
     return new Scenario(
         hardware.shrunkTo(peers),
         routine,

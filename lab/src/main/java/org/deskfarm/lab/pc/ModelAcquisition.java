@@ -65,7 +65,7 @@ final class ModelAcquisition {
     transfer
         .open(station, sources.getFirst(), false, holder -> answer.add(holder.read(object.getId())))
         .reads(object.getSize());
-    transfer.route.touchDisk(station, object.getSize());
+    transfer.route.writeDisk(station, object.getSize());
     transfer.start(
         object.getSize(),
         pacedMillis,

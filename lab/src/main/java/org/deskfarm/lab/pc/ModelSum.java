@@ -160,7 +160,7 @@ final class ModelSum {
         long id = term.getObject().getId();
         if (adder.pc != null && adder.pc.disk.holds(id)) {
           own.add(id);
-          transfer.route.touchDisk(adder, adder.pc.disk.size(id));
+          transfer.route.readDisk(adder, adder.pc.disk.size(id));
           continue;
         }
         elsewhere.add(SumPlan.without(adder.name(), term));

@@ -50,7 +50,7 @@ final class ModelTransfer {
     void reads(long count) {
       receives(count);
       if (to != null) {
-        route.touchDisk(to, count);
+        route.readDisk(to, count);
       }
     }
 
@@ -64,7 +64,7 @@ final class ModelTransfer {
     void writes(long count) {
       if (to != null) {
         route.send(from, to, count);
-        route.touchDisk(to, count);
+        route.writeDisk(to, count);
       }
     }
 

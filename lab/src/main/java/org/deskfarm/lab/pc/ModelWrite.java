@@ -23,6 +23,9 @@ public final class ModelWrite {
   private final Place wish;
   private List<Copy> made = List.of();
 
+  /** The writer's own copy goes to its disk while the next chain runs. */
+  private boolean ownCopyUnsynced;
+
   public ModelWrite(Station station, ObjectRef object, Place wish) {
     this.station = station;
     this.object = object;
@@ -34,9 +37,14 @@ public final class ModelWrite {
   public void store(Consumer<StoredObject> stored, Runnable refused) {
     var plan = new WritePlan(station.chooser, object, wish, made);
     if (station.storage != null && plan.beginsHere()) {
-      plan.keptHere(writeTo(station.storage));
+      keepHere(plan, station.storage);
     }
     new Tries(plan, stored, refused).next();
+  }
+
+  private void keepHere(WritePlan plan, ModelStorage own) {
+    plan.keptHere(writeTo(own));
+    ownCopyUnsynced = true;
   }
 
   private WriteOutcome writeTo(ModelStorage target) {
@@ -69,6 +77,10 @@ public final class ModelWrite {
               hasty,
               target -> !outcome.mergeFrom(writeTo(target)).hasFailure()));
       hops.getLast().writes(bytes);
+    }
+    if (ownCopyUnsynced) {
+      ownCopyUnsynced = false;
+      transfer.route.writeDisk(station, object.getSize());
     }
     transfer.start(
         bytes,
@@ -128,7 +140,7 @@ public final class ModelWrite {
     private void send(List<Contact> targets) {
       if (station.storage != null
           && targets.removeIf(each -> each.getName().equals(station.name()))) {
-        plan.keptHere(writeTo(station.storage));
+        keepHere(plan, station.storage);
       }
       chain(
           targets,

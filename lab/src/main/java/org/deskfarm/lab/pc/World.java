@@ -42,8 +42,9 @@ public interface World {
   interface Route {
     void send(Station from, Station to, long bytes);
 
-    /** They are read from its disk, or written there. */
-    void touchDisk(Station at, long bytes);
+    void readDisk(Station at, long bytes);
+
+    void writeDisk(Station at, long bytes);
 
     /** {@code arrived} runs on the owner's loop, after {@code leastMillis} or more. */
     void start(long leastMillis, Runnable arrived);

@@ -2,9 +2,12 @@ package org.deskfarm.lab.night;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
@@ -19,6 +22,7 @@ import org.deskfarm.format.wire.Policy;
 import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.office.Evening;
 import org.deskfarm.lab.office.Hardware;
+import org.deskfarm.lab.office.Hosting;
 import org.deskfarm.lab.office.Premises;
 import org.deskfarm.lab.office.Processor;
 import org.deskfarm.lab.office.Scenario;
@@ -116,19 +120,86 @@ class NightTest {
     assertThat(night.falseDepartures()).isZero();
   }
 
-  /** Commit d0213ab, whose workers took 7.2 CPU s for a GB, did this in 110 s on real machines. */
+  /** Each leader has a feed of its own, and the second dies as the reduces run. */
+  @Test
+  void theJobOutlivesItsLeadersAndRunsNoFinishedMapAgain() {
+    NightReport calm = nightOfForty(2, List.of());
+    long mapped = (long) (1_000 * calm.phases().getFirst().last());
+    NightReport night =
+        nightOfForty(2, List.of(Duration.ofMillis(mapped / 2), Duration.ofMillis(mapped + 3_000)));
+
+    assertThat(night.committed()).isTrue();
+    assertThat(night.leader().changes()).isEqualTo(2);
+    assertThat(night.job().getFigures().getFinishedMapsRerun()).isZero();
+  }
+
+  @Test
+  void theLeaderIsChargedAlikeEachTimeAndForMoreThanItsMessages() {
+    NightReport night = nightOfForty(2, List.of());
+    NightReport again = nightOfForty(2, List.of());
+
+    assertThat(again.leader().steps()).isEqualTo(night.leader().steps());
+    assertThat(night.leader().busy() * night.seconds())
+        .isGreaterThan(1e-9 * night.leader().steps());
+    assertThat(nightOfForty(4, List.of()).leader().steps()).isGreaterThan(night.leader().steps());
+  }
+
+  @Test
+  void allOfTheSlotsTimeIsAccountedForAndEachRunIsWrittenThreeTimes() {
+    NightReport night = nightOfForty(2, List.of());
+
+    assertThat(night.phases()).extracting(Phase::name).containsExactly("maps", "reduces");
+    for (Phase phase : night.phases()) {
+      assertThat(List.of(phase.half(), phase.most(), phase.last(), night.seconds())).isSorted();
+      assertThat(
+              EnumSet.range(Phase.Share.COMPUTING, Phase.Share.IDLE).stream()
+                  .mapToDouble(phase.shares()::get)
+                  .sum())
+          .isCloseTo(1, within(0.05));
+    }
+    Phase maps = night.phases().getFirst();
+    double written = maps.shares().get(Phase.Share.DISKS) * maps.most() * 40 * 100e6;
+    assertThat(written / (0.12 * night.job().getInputBytes())).isBetween(2.7, 3.3);
+  }
+
+  /** Its disks' gauge shows only writes. */
+  private static NightReport nightOfForty(int gigabytesPerPc, List<Duration> leaderKills) {
+    var hardware =
+        new Hardware(
+            40,
+            new Processor(2, 1, 0),
+            100_000_000_000L,
+            100_000_000,
+            1_000_000_000,
+            20_000_000_000L,
+            Premises.TWO_FLOORS,
+            new Hosting(1, 100_000_000));
+    var job =
+        new Scenario.Job(
+            40_000_000_000L * gigabytesPerPc,
+            9,
+            Scenario.Start.WARM,
+            0,
+            0,
+            false,
+            true,
+            leaderKills);
+    return Night.play(scenario(hardware, job, 100), evening(40, 0, 0).calm(), null, 0, _ -> {});
+  }
+
+  /** Commit 77e8e0d, whose workers took 5.7 CPU s for a GB, did this in 94 s on real machines. */
   @Test
   void theEveningOnDesksTakesAboutAsLongAsItDid() {
     long data = 384_000_000_000L;
     var hardware =
         new Hardware(
             64, new Processor(2, 1, 0), 100_000_000_000L, 100_000_000, 1_000_000_000, 320_000_000);
-    var job = new Scenario.Job(data, 7.2, Scenario.Start.COLD, 0, 0);
+    var job = new Scenario.Job(data, 5.7, Scenario.Start.COLD, 0, 0);
 
     NightReport night =
         Night.play(scenario(hardware, job, PEERS), evening(64, -60_000, 0), null, 0, _ -> {});
 
-    assertThat(night.seconds()).isBetween(0.75 * 110, 1.25 * 110);
+    assertThat(night.seconds()).isBetween(0.75 * 94, 1.25 * 94);
   }
 
   @Test

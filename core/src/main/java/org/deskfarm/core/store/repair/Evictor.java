@@ -29,10 +29,8 @@ final class Evictor {
   /** The first report after a deletion was ordered may have been sent before the order came. */
   private static final int REPORTS_AWAITED = 2;
 
-  /**
-   * A disk that has too little to give up is searched to its end, which is paid for with a rest.
-   */
-  private static final int SEARCHED_PER_MILLI = 5;
+  /** The search of a large disk is paid for with a rest, however much it finds. */
+  private static final int SEARCHED_PER_MILLI = 10;
 
   private final ObjectTable table;
   private final Members members;
@@ -89,13 +87,17 @@ final class Evictor {
     member.reportsSinceEviction = 0;
     long shortfall = headroom.shortfall(member);
     long[] held = table.objectsOf(member.peer);
+    int searched = 0;
     Map<ParityGroup, Boolean> needless = new HashMap<>();
     for (boolean parity : new boolean[] {false, true}) {
       for (long id : held) {
         if (shortfall <= 0 || member.evicting == OBJECTS_PER_PEER) {
           return;
         }
-        if (underway.busy(id) || parity != (table.kind(id) == ObjectPurpose.PARITY)) {
+        restsUntil += ++searched % SEARCHED_PER_MILLI == 0 ? 1 : 0;
+        if (parity != (table.kind(id) == ObjectPurpose.PARITY)
+            || (!parity && table.copies(id) <= COPIES)
+            || underway.busy(id)) {
           continue;
         }
         List<PeerRecord> keepers =
@@ -108,14 +110,13 @@ final class Evictor {
         } else if (parity
             && needless.computeIfAbsent(
                 requireNonNull(table.group(id)),
-                group -> needsNoParity(group) && groupChecks.haveRoom(group))) {
+                group -> groupChecks.haveRoom(group) && needsNoParity(group))) {
           shortfall -= table.size(id);
           groupChecks.check(
               requireNonNull(table.group(id)), dropIfSound(member, id, begin(member, id)));
         }
       }
     }
-    restsUntil += held.length / SEARCHED_PER_MILLI;
   }
 
   /** Gives up a parity object that only the trash keeps. Returns false if that must wait. */

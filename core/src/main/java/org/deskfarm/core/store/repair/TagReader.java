@@ -3,8 +3,12 @@ package org.deskfarm.core.store.repair;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -27,13 +31,16 @@ public final class TagReader {
   static final int OBJECTS_PER_PAGE = 5_000;
 
   private record Question(
-      Member holder, LongList objects, long askedAt, Consumer<TagPage> answered, Runnable failed) {}
+      LongList objects, long askedAt, Consumer<TagPage> answered, Runnable failed) {}
 
   private record Listing(Member peer, long askedAt, Consumer<LongList> answered, Runnable failed) {}
 
   private final Catalogue catalogue;
   private final Recorder recorder;
-  private final List<Question> questions = new ArrayList<>();
+
+  /** By holder, oldest first. A company has tens of thousands open at once. */
+  private final Map<Member, Deque<Question>> questions = new LinkedHashMap<>();
+
   private final List<Listing> listings = new ArrayList<>();
 
   public TagReader(Catalogue catalogue, Recorder recorder) {
@@ -44,7 +51,9 @@ public final class TagReader {
   /** The page covers at least the first of the objects. */
   public void read(Member holder, LongList objects, Consumer<TagPage> answered, Runnable failed) {
     LongList asked = objects.subList(0, Math.min(objects.size(), OBJECTS_PER_PAGE));
-    questions.add(new Question(holder, asked, recorder.loop().now(), answered, failed));
+    questions
+        .computeIfAbsent(holder, _ -> new ArrayDeque<>())
+        .add(new Question(asked, recorder.loop().now(), answered, failed));
     var read = ObjectList.newBuilder().addAllObjects(asked);
     holder.order(TagOrder.newBuilder().setRead(read));
   }
@@ -90,15 +99,16 @@ public final class TagReader {
 
   public void heard(Member holder, TagPage page) {
     int count = page.getObjectsCount();
-    questions.stream()
-        .filter(asked -> asked.holder.equals(holder) && count > 0 && count <= asked.objects.size())
-        .filter(asked -> page.getObjectsList().equals(asked.objects.subList(0, count)))
-        .findFirst()
-        .ifPresent(
-            asked -> {
-              questions.remove(asked);
-              asked.answered.accept(page);
-            });
+    for (var open = questions.getOrDefault(holder, new ArrayDeque<>(0)).iterator();
+        count > 0 && open.hasNext(); ) {
+      Question asked = open.next();
+      if (count <= asked.objects.size()
+          && page.getObjectsList().equals(asked.objects.subList(0, count))) {
+        open.remove();
+        asked.answered.accept(page);
+        return;
+      }
+    }
   }
 
   public void heard(Member peer, TagList list) {
@@ -111,9 +121,14 @@ public final class TagReader {
     while (!listings.isEmpty() && isOverdue(listings.getFirst().askedAt)) {
       listings.removeFirst().failed.run();
     }
-    while (!questions.isEmpty() && isOverdue(questions.getFirst().askedAt)) {
-      questions.removeFirst().failed.run();
+    List<Question> overdue = new ArrayList<>();
+    for (Deque<Question> open : questions.values()) {
+      while (!open.isEmpty() && isOverdue(open.getFirst().askedAt)) {
+        overdue.add(open.removeFirst());
+      }
     }
+    questions.values().removeIf(Deque::isEmpty);
+    overdue.forEach(asked -> asked.failed.run());
   }
 
   private boolean isOverdue(long askedAt) {

@@ -22,7 +22,10 @@ final class TimedRoute implements World.Route {
   }
 
   @Override
-  public void touchDisk(Station at, long bytes) {}
+  public void readDisk(Station at, long bytes) {}
+
+  @Override
+  public void writeDisk(Station at, long bytes) {}
 
   @Override
   public void start(long leastMillis, Runnable arrived) {
