@@ -83,7 +83,7 @@ final class SimReport {
     json.addProperty("leader_changes", night.leader().changes());
     json.addProperty("leader_sent_mb", night.leader().sentBytes() / 1_000_000);
     json.addProperty("leader_heap_mb", night.leader().heapBytes() / 1_000_000);
-    json.add("phases", PhaseTable.json(night.phases()));
+    json.add("phases", NightPhases.json(night.phases()));
     return json;
   }
 
@@ -108,7 +108,7 @@ final class SimReport {
     table.row("  changes of leader", leader.changes());
     table.row("  sent", Units.bytes(leader.sentBytes()));
     table.row("  memory", Units.bytes(leader.heapBytes()));
-    return table + "\n" + PhaseTable.text(night.phases());
+    return table + "\n" + NightPhases.text(night.phases());
   }
 
   static TextTable text(OfficeForecast forecast) {

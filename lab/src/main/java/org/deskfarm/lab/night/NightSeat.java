@@ -44,7 +44,7 @@ final class NightSeat implements Replica.Log, Network.Receiver {
   private static final long COMMIT_MILLIS = 5;
 
   final LeaderLoop loop;
-  final Seats seats;
+  final ModelSeats seats;
 
   private final Timeline timeline;
 
@@ -68,7 +68,7 @@ final class NightSeat implements Replica.Log, Network.Receiver {
     loop = new LeaderLoop(timeline, hardware.peers(), hardware.processor().speed());
     coordinator = new Coordinator(loop);
     counted = CountedCode.newCoordinator(loop);
-    seats = new Seats(timeline, network, hardware.peers(), this);
+    seats = new ModelSeats(timeline, network, hardware.peers(), this);
   }
 
   /** For what was stored so long before the night. Later records must not be older. */

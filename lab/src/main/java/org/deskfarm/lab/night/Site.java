@@ -196,18 +196,18 @@ final class Site implements World {
   }
 
   private long transitMicros(Identity from, Identity to, Message message) {
-    if (Seats.isSeat(to)) {
+    if (ModelSeats.isSeat(to)) {
       NightPc pc = pcs.get(Integer.parseInt(from.name()));
-      return 1_000 * delayMillis(pc.portOut, pc.floor, Seats.FLOOR);
+      return 1_000 * delayMillis(pc.portOut, pc.floor, ModelSeats.FLOOR);
     }
     NightPc pc = pcs.get(Integer.parseInt(to.name()));
-    if (!Seats.isSeat(from)) {
+    if (!ModelSeats.isSeat(from)) {
       NightPc sender = pcs.get(Integer.parseInt(from.name()));
       return sender.sendingMicros(message) + 1_000 * delayMillis(pc.portIn, sender.floor, pc.floor);
     }
     long queued = seat.seats.leads(from.name()) ? seat.sent(message) : 0;
     falseDepartures += message.hasDismissal() && pc.steadyMillis() > WAKING_MILLIS ? 1 : 0;
-    return 1_000 * (queued + delayMillis(pc.portIn, Seats.FLOOR, pc.floor));
+    return 1_000 * (queued + delayMillis(pc.portIn, ModelSeats.FLOOR, pc.floor));
   }
 
   static List<Resource> links(Flows flows, int count, double bytesPerSecond) {

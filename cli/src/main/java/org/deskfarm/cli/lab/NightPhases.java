@@ -10,17 +10,17 @@ import org.deskfarm.cli.text.Units;
 import org.deskfarm.lab.night.Phase;
 
 /** Says where the time of a night at full size went. */
-final class PhaseTable {
+final class NightPhases {
   private final List<Phase> phases;
   private final TextTable table;
 
-  private PhaseTable(List<Phase> phases) {
+  private NightPhases(List<Phase> phases) {
     this.phases = phases;
     table = new TextTable("l" + "r".repeat(phases.size()));
   }
 
   static TextTable text(List<Phase> phases) {
-    return new PhaseTable(phases).fill();
+    return new NightPhases(phases).fill();
   }
 
   static JsonObject json(List<Phase> phases) {
@@ -28,7 +28,7 @@ final class PhaseTable {
     for (Phase phase : phases) {
       var json = new JsonObject();
       json.addProperty("half_seconds", phase.half());
-      json.addProperty("p90_seconds", phase.most());
+      json.addProperty("ninety_seconds", phase.most());
       json.addProperty("last_seconds", phase.last());
       phase
           .shares()

@@ -18,7 +18,7 @@ import org.deskfarm.lab.sim.VirtualNetwork;
  * The seats as the peers meet them: they say who leads, and the first passes all else to the
  * leader. There is no Raft between them. An election only takes its time, and never fails.
  */
-final class Seats {
+final class ModelSeats {
   static final int FLOOR = 0;
 
   private static final String PREFIX = "seat-";
@@ -73,7 +73,7 @@ final class Seats {
   private Seating seating;
   private int named;
 
-  Seats(Timeline timeline, VirtualNetwork network, int peers, Network.Receiver leader) {
+  ModelSeats(Timeline timeline, VirtualNetwork network, int peers, Network.Receiver leader) {
     this.timeline = timeline;
     this.network = network;
     this.leader = leader;
