@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the schemas of one put's files, beside their upload. Any thread may hand it a file. */
 final class Judges implements AutoCloseable {
-  private static final int MOST_BATCHES = 2;
+  private static final int MOST_BATCHES =
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
 
   /** Opening a file costs as much as judging so many bytes. */
   private static final int WORK_PER_FILE = 10_000;

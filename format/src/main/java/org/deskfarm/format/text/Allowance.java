@@ -19,8 +19,10 @@ public enum Allowance {
   /** Text that is valid UTF-8, though another encoding was named. */
   UTF8;
 
+  private final String word = name().toLowerCase(Locale.ROOT);
+
   public String word() {
-    return name().toLowerCase(Locale.ROOT);
+    return word;
   }
 
   public boolean isIn(TextOptions options) {

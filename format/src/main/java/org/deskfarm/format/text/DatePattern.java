@@ -91,7 +91,8 @@ public final class DatePattern {
     for (DateTimeFormatter format : formats) {
       try {
         // Most misfits show here, without the cost of an exception.
-        if (format.parseUnresolved(written, new ParsePosition(0)) != null) {
+        var end = new ParsePosition(0);
+        if (format.parseUnresolved(written, end) != null && end.getIndex() == written.length()) {
           TemporalAccessor parsed = format.parse(written);
           return new Reading(LocalDate.from(parsed), twoDigitYear, time(parsed, written));
         }

@@ -64,8 +64,6 @@ public enum FileKind {
   /** The control characters that neither text, nor its delimiters, nor its padding uses. */
   private static final Pattern FOREIGN = Pattern.compile("[\\x04-\\x06\\x10-\\x19]");
 
-  private static final Pattern UNPRINTABLE = Pattern.compile("[\\x00-\\x08\\x0e-\\x1f]");
-
   private static final Pattern ZEROS = Pattern.compile("\\x00++");
   private static final Pattern WORDS = Pattern.compile("[\\t\\n\\r -~]{8}");
   private static final int FEWEST_RUNS_OF_ZEROS = 8;
@@ -95,11 +93,12 @@ public enum FileKind {
     }
     int seen = Math.min(length, LOOKAHEAD);
     boolean binary =
-        isFullOfForeignBytes(text)
-            || isArrayOfNumbers(text)
-            || (FOREIGN.matcher(text).find()
-                && isFullOfForeignBytes(new String(start, 0, seen, ISO_8859_1)))
-            || (UNPRINTABLE.matcher(text).find() && inflates(text, true))
+        (hasUnprintable(text)
+                && (isFullOfForeignBytes(text)
+                    || isArrayOfNumbers(text)
+                    || (FOREIGN.matcher(text).find()
+                        && isFullOfForeignBytes(new String(start, 0, seen, ISO_8859_1)))
+                    || inflates(text, true)))
             || BareBlocks.fit(ByteBuffer.wrap(start, 0, seen), length < LOOKAHEAD);
     return binary ? BINARY : TEXT;
   }
@@ -109,7 +108,7 @@ public enum FileKind {
    */
   public static FileKind certainly(byte[] start, int length) {
     var text = new String(start, 0, Math.min(length, SIGNATURE_BYTES), ISO_8859_1);
-    FileKind kind = UNPRINTABLE.matcher(text).find() ? bySignature(text) : TEXT;
+    FileKind kind = hasUnprintable(text) ? bySignature(text) : TEXT;
     return kind == WIDE || kind == HADOOP_BLOCKS ? TEXT : kind;
   }
 
@@ -118,6 +117,16 @@ public enum FileKind {
         .filter(kind -> kind.signature.matcher(start).lookingAt())
         .findFirst()
         .orElse(TEXT);
+  }
+
+  private static boolean hasUnprintable(String text) {
+    for (int at = 0; at < text.length(); at++) {
+      char next = text.charAt(at);
+      if (next < ' ' && (next < '\t' || next > '\r')) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isFullOfForeignBytes(String text) {
@@ -147,7 +156,7 @@ public enum FileKind {
           : !bare
               && inflater.needsInput()
               && start.length() == SIGNATURE_BYTES
-              && UNPRINTABLE.matcher(start).find();
+              && hasUnprintable(start);
     } catch (DataFormatException _) {
       return false;
     }

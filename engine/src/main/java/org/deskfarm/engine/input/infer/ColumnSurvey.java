@@ -16,6 +16,7 @@ import org.deskfarm.engine.input.values.Dates;
 import org.deskfarm.engine.input.values.Numbers;
 import org.deskfarm.engine.input.values.TypedValue;
 import org.deskfarm.format.column.Sums;
+import org.deskfarm.format.scan.Words;
 import org.deskfarm.format.schema.ColumnFacts;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.schema.ValueRange;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers the facts and the range of one column of text, from all its values. */
 final class ColumnSurvey {
+  static final int JUDGE_AGAIN = Integer.MIN_VALUE;
+
   /** Past so many values with two readings, a column is in doubt whatever else it has. */
   private static final int ENOUGH_DOUBTS = 10_000;
 
@@ -87,19 +90,17 @@ final class ColumnSurvey {
 
   /**
    * Throws {@link BadRecordException} if the value isn't of the declared type. Returns its weight
-   * if {@link #addAgain} will do for the same value from now on, and otherwise 0.
+   * if {@link #addAgain} will do for the same value, and otherwise {@link #JUDGE_AGAIN}. A weight
+   * lasts until a range is taken or {@link #hasManyTexts} changes.
    */
   int add(Text field) {
     if (declared == null) {
-      if (texts.areMany() && judge.isSurelyText(field)) {
+      if (texts.areMany() && isSurelyText(field)) {
         texts.addUnjudged(1);
         return 1;
       }
       int weight = texts.addIfKnown(field);
-      if (weight == 0) {
-        addJudged(field);
-      }
-      return weight;
+      return weight != 0 ? weight : addJudged(field);
     } else if (isText) {
       hasValues |= !field.isEmpty();
     } else if (field.length() > ColumnTypes.LONG_PRECISION
@@ -114,9 +115,33 @@ final class ColumnSurvey {
     return 0;
   }
 
-  /** Takes another of a value to which {@link #add} gave a weight. */
+  /** Takes more of values that {@link #add} has weighed, by the sum of their weights. */
   void addAgain(int weight) {
     texts.addUnjudged(weight);
+  }
+
+  boolean hasManyTexts() {
+    return texts.areMany();
+  }
+
+  private boolean isSurelyText(Text field) {
+    return (judge.startsAsText(field) && (facts.has(ValueTrait.CODED) || !mayHaveDigit(field)))
+        || judge.isSurelyText(field);
+  }
+
+  /** False only of eight or more bytes of ASCII with no digit. */
+  private static boolean mayHaveDigit(Text field) {
+    int end = field.offset() + field.length();
+    if (field.length() < Long.BYTES) {
+      return true;
+    }
+    long last = Words.at(field.bytes(), end - Long.BYTES);
+    long found = Words.digits(last) | (last & Words.HIGH_BITS);
+    for (int at = field.offset(); at < end - Long.BYTES; at += Long.BYTES) {
+      long word = Words.at(field.bytes(), at);
+      found |= Words.digits(word) | (word & Words.HIGH_BITS);
+    }
+    return found != 0;
   }
 
   /** A query's output tells empty text from NULL. */
@@ -259,10 +284,10 @@ final class ColumnSurvey {
     }
   }
 
-  private void addJudged(Text field) {
+  private int addJudged(Text field) {
     ColumnType type = judge.judge(field);
     if (type == ColumnType.NO_VALUES) {
-      return;
+      return 0;
     }
     ValueTrait trait = judge.trait;
     boolean plainText = type == ColumnType.VARCHAR && TextShapes.PLAIN.contains(trait);
@@ -291,6 +316,7 @@ final class ColumnSurvey {
       texts.addOthers(1);
       doubts += type == ColumnType.VARCHAR ? 1 : 0;
     }
+    return type == ColumnType.VARCHAR ? JUDGE_AGAIN : -1;
   }
 
   private void note(ColumnType type) {

@@ -89,7 +89,7 @@ public final class HeaderCheck {
   private boolean hasSignsOfRecord(long enough) {
     List<String> figures = names.stream().filter(HeaderCheck::isFigure).toList();
     // pandas calls a column 0 if it has no name.
-    boolean labels = figures.equals(List.of("0")) || namesPeriods(figures);
+    boolean labels = figures.equals(List.of("0")) || (!figures.isEmpty() && namesPeriods(figures));
     List<String> signs = columns().filter(this::isLikeThoseBeneath).mapToObj(names::get).toList();
     return signs.stream().filter(name -> !(labels && isFigure(name))).count() >= enough
         || signs.stream().anyMatch(DATE.asMatchPredicate());
@@ -172,7 +172,19 @@ public final class HeaderCheck {
   }
 
   public static boolean isFigure(String value) {
-    return FIGURE.matcher(value).matches();
+    // Most values show what they are without the pattern.
+    int plain = 0;
+    while (plain < value.length() && isPlain(value.charAt(plain), plain == 0)) {
+      plain++;
+    }
+    return !value.isEmpty()
+        && (plain == value.length()
+            || (!Character.isLetter(value.charAt(0)) && FIGURE.matcher(value).matches()));
+  }
+
+  private static boolean isPlain(char character, boolean first) {
+    return (character >= '0' && character <= '9')
+        || (!first && character >= '+' && character <= ':');
   }
 
   public static boolean isNull(String value) {

@@ -48,6 +48,7 @@ public final class TextJudge {
   private final Footnotes notes;
   private final ChunkIndexer indexer;
   private final @Nullable RowNames rowNames;
+  private final Text field = new Text();
 
   /** Null if the first rows prove the header, or refute it. */
   private @Nullable HeaderEvidence evidence;
@@ -206,21 +207,50 @@ public final class TextJudge {
         && table.table.column(place).cells().totalLength(table.table.rows()) > 0) {
       surveys[place].addEmptyText();
     }
-    long[] codes = table.table.column(place).codes();
-    int[] weights = new int[codes == null ? 1 : table.table.column(place).distinctTexts()];
     try {
+      TableColumn stored = table.table.column(place);
+      long[] codes = stored.codes();
+      if (codes != null) {
+        addCodes(table, place, codes, stored.distinctTexts());
+        return;
+      }
+      Cells cells = stored.cells();
       for (int row = 0; row < table.table.rows() && !surveys[place].isSettled(); row++) {
-        int code = codes == null ? 0 : (int) codes[row];
-        if (codes != null && weights[code] != 0) {
-          surveys[place].addAgain(weights[code]);
-        } else {
-          table.moveTo(row);
-          weights[code] = add(place, table.rawField(place));
-        }
+        table.moveTo(row);
+        var _ =
+            add(
+                place,
+                reader.splitter.value(cells.bytes(), cells.start(row), cells.end(row), field));
       }
     } catch (BadRecordException e) {
       reader.window.line = table.lineNumber();
       throw reader.blame(e);
+    }
+  }
+
+  /** Judges each distinct text only as often as that can tell anything new. */
+  private void addCodes(TableRows table, int place, long[] codes, int distinct) {
+    ColumnSurvey survey = surveys[place];
+    int rows = table.table.rows();
+    int[] weights = new int[distinct];
+    Arrays.fill(weights, ColumnSurvey.JUDGE_AGAIN);
+    int texts = 0;
+    for (int row = 0; row < rows && !survey.isSettled(); row++) {
+      int code = (int) codes[row];
+      if (texts == distinct) {
+        survey.addAgain(rows - row);
+        return;
+      } else if (weights[code] != ColumnSurvey.JUDGE_AGAIN) {
+        survey.addAgain(weights[code]);
+      } else {
+        boolean many = survey.hasManyTexts();
+        weights[code] = add(place, table.moveTo(row).rawField(place));
+        if (many != survey.hasManyTexts()) {
+          Arrays.fill(weights, ColumnSurvey.JUDGE_AGAIN);
+          texts = 0;
+        }
+        texts += weights[code] == 1 ? 1 : 0;
+      }
     }
   }
 

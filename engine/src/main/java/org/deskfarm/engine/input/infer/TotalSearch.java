@@ -168,8 +168,8 @@ final class TotalSearch implements TotalFinder.RowTexts {
     boolean digit = false;
     boolean apart = false;
     for (int at = 0; at < field.length() && field.length() <= Currencies.LONGEST_AMOUNT; at++) {
-      digit |= Character.isDigit(field.byteAt(at));
       byte next = field.byteAt(at);
+      digit |= next >= '0' && next <= '9';
       apart |= next <= ' ' || next == '$' || (next == 'R' && at + 1 == field.length());
     }
     return digit && apart;

@@ -19,6 +19,8 @@ final class UntypedSpellings {
           .map(month -> month.name().substring(0, 3) + "|" + month.name())
           .collect(Collectors.joining("|", "(?i:SEPT|", ")"));
 
+  private static final int MOST_LETTERS = "September".length();
+
   /** A far year stands for no end. */
   private static final String YEAR = "(?:(?:1[89]|2[01])\\d\\d|[29]999)";
 
@@ -64,7 +66,7 @@ final class UntypedSpellings {
 
   /** Of a text that has a digit, and that no option makes a number or a date of. */
   static ValueTrait traitOf(String value) {
-    if (value.length() > Currencies.LONGEST_AMOUNT) {
+    if (value.length() > Currencies.LONGEST_AMOUNT || Currencies.letters(value) > MOST_LETTERS) {
       return ValueTrait.CODED;
     }
     String figure = Currencies.without(value);

@@ -102,6 +102,11 @@ final class ValueJudge {
     return value.dates.hasStrayWords(field) && !Numbers.mayBeNumber(field);
   }
 
+  /** Quicker still, and true only of text that is at most a {@code WORD} or {@code CODED}. */
+  boolean startsAsText(Text field) {
+    return value.dates.startsWithStrayWord(field);
+  }
+
   /** Leaves the value in the {@link TypedValue}. A whole number is a BIGINT, however long. */
   ColumnType judge(Text written) {
     Text field = TypedValue.narrowed(written);
@@ -183,7 +188,9 @@ final class ValueJudge {
     }
     String written = TypedValue.string(bare);
     BigDecimal number;
-    if (written.indexOf('e') >= 0 || written.indexOf('E') >= 0) {
+    if (SpelledNumber.hasStraySigns(written)) {
+      return ColumnType.VARCHAR;
+    } else if (written.indexOf('e') >= 0 || written.indexOf('E') >= 0) {
       value.real = numbers.toDouble(TypedValue.VALUE, bare);
       // 12E3 is a part's number. No program writes a double so.
       return written.chars().allMatch(Character::isLetterOrDigit) && written.contains("E")
@@ -244,7 +251,7 @@ final class ValueJudge {
   /** Asks the parsers whether any option would make a number or a date of it. */
   private ValueTrait traitOfText() {
     String written = TypedValue.string(bare);
-    if (written.chars().noneMatch(Character::isDigit) || ERROR.matcher(written).matches()) {
+    if (digitsIn(written) == 0 || ERROR.matcher(written).matches()) {
       return ValueTrait.WORD;
     } else if (!NO_AMOUNT.matcher(written).matches()
         && (SpelledNumber.valueOf(written, ".") != null
@@ -272,10 +279,18 @@ final class ValueJudge {
   /** Spares the formatters ids and words. Digits alone may be an amount or an id. */
   private boolean mayBeMoment() {
     String written = TypedValue.string(bare);
-    long figures = written.chars().filter(Character::isDigit).count();
+    long figures = digitsIn(written);
     return figures >= 3
         && figures < written.length()
         && (value.hasFormat || Character.isDigit(written.charAt(0)) || written.contains(" "));
+  }
+
+  private static int digitsIn(String written) {
+    int digits = 0;
+    for (int at = 0; at < written.length(); at++) {
+      digits += Character.isDigit(written.charAt(at)) ? 1 : 0;
+    }
+    return digits;
   }
 
   private boolean startsAsIso() {

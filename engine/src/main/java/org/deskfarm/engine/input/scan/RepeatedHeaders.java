@@ -18,6 +18,8 @@ final class RepeatedHeaders {
   private static final String JOINED =
       "put the files that were joined separately, or give --allow lookalikes if the row is data";
 
+  private static final int TOO_LONG = -1;
+
   private final List<String> header;
   private final List<String> names;
 
@@ -31,6 +33,7 @@ final class RepeatedHeaders {
   private final TextOptions options;
   private final NullWords nullWords;
   private final int[] hashes;
+  private final int longest;
   private final boolean allAscii;
 
   RepeatedHeaders(List<String> written, List<List<String>> sample, TextOptions options) {
@@ -52,8 +55,9 @@ final class RepeatedHeaders {
             .stream()
             .distinct()
             .toList();
+    longest = written.stream().mapToInt(String::length).max().orElse(0);
     hashes =
-        named(written).stream().map(Text::of).mapToInt(RepeatedHeaders::hash).sorted().toArray();
+        named(written).stream().mapToInt(name -> hash(Text.of(name), longest)).sorted().toArray();
     allAscii = written.stream().flatMapToInt(String::chars).allMatch(c -> c < 0x80);
   }
 
@@ -69,7 +73,7 @@ final class RepeatedHeaders {
         return true;
       }
     }
-    return !field.isEmpty() && Arrays.binarySearch(hashes, hash(field)) >= 0;
+    return !field.isEmpty() && Arrays.binarySearch(hashes, hash(field, longest)) >= 0;
   }
 
   /**
@@ -147,12 +151,16 @@ final class RepeatedHeaders {
   }
 
   /** Of the letters and digits of ASCII, in either case. */
-  private static int hash(Text text) {
+  /** Of its letters and digits, unless they are more than so many. */
+  private static int hash(Text text, int most) {
     int hash = 0;
-    for (int i = 0; i < text.length(); i++) {
+    for (int i = 0, left = most; i < text.length(); i++) {
       byte next = text.byteAt(i);
       if (next > 0 && Character.isLetterOrDigit(next)) {
         hash = 31 * hash + (next | ' ');
+        if (left-- == 0) {
+          return TOO_LONG;
+        }
       }
     }
     return hash;

@@ -22,6 +22,8 @@ public final class Currencies {
   /** A ledger's credit or debit. */
   private static final Pattern SIDE = Pattern.compile("([\\d.,]+[.,]\\d\\d)\\h?([CD])R");
 
+  private static final int LONGEST_NAME = 3;
+
   public static final int LONGEST_AMOUNT = 40;
 
   private Currencies() {}
@@ -30,11 +32,22 @@ public final class Currencies {
     return NAMES.contains(value);
   }
 
+  public static int letters(String value) {
+    int letters = 0;
+    for (int at = 0; at < value.length(); at++) {
+      letters += Character.isLetter(value.charAt(at)) ? 1 : 0;
+    }
+    return letters;
+  }
+
   /**
    * The figure of an amount such as {@code 12.50 EUR} or {@code 12.50CR}. Any other value is
    * returned as it is.
    */
   public static String without(String value) {
+    if (letters(value) > LONGEST_NAME) {
+      return value;
+    }
     Matcher side = SIDE.matcher(value);
     if (value.length() <= LONGEST_AMOUNT && side.matches()) {
       return (side.group(2).equals("C") ? "-" : "") + side.group(1);

@@ -50,18 +50,6 @@ public final class Dates {
     }
   }
 
-  private static final int MONTH_MIXER = 0x9e3779b1;
-
-  /** Each month's first three letters, in lower case, at a {@link #slot} that no other has. */
-  private static final int[] MONTH_NAMES = new int[1 << Byte.SIZE];
-
-  static {
-    for (Month month : Month.values()) {
-      int three = month.name().chars().limit(3).reduce(0, Dates::withLetter);
-      MONTH_NAMES[slot(three)] = three;
-    }
-  }
-
   /** The years of two digits that Excel, POSIX and Python all put in the same century. */
   private static final int FIRST_UNDISPUTED = 1969;
 
@@ -284,38 +272,24 @@ public final class Dates {
 
   /** Whether it has letters, but no month, time or given pattern that could account for them. */
   public boolean hasStrayWords(Text text) {
-    byte[] bytes = text.bytes();
-    int three = 0;
-    int letters = 0; // A bit for each of the last bytes.
-    int anyLetter = 0;
-    byte before = 0;
-    for (int at = text.offset(), end = at + text.length(); at < end; at++) {
-      byte next = bytes[at];
-      three = withLetter(three, next);
-      letters = letters << 1 | ('A' - 1 - next) >>> 31;
-      anyLetter |= letters;
-      if ((MONTH_NAMES[slot(three)] == three && (letters & 0b1100) == 0b0100)
-          || (next == ':' && isDigit(before))) {
-        return false;
-      }
-      before = next;
-    }
-    return anyLetter != 0 && !hasWords && !readWhole;
+    return !hasWords && !readWhole && DateWords.areAllStray(text);
   }
 
-  /** The last three bytes, with letters in lower case. */
-  private static int withLetter(int three, int next) {
-    return (three << Byte.SIZE | ((next | ' ') & 0xff)) & 0xffffff;
-  }
-
-  private static int slot(int three) {
-    return (three * MONTH_MIXER) >>> (Integer.SIZE - Byte.SIZE);
+  /** Quick, and true only if it starts with a word that no date starts with. */
+  public boolean startsWithStrayWord(Text text) {
+    return !hasWords
+        && !readWhole
+        && (given == null || separator != 0)
+        && DateWords.opensWithOther(text);
   }
 
   /** Whether some option would make a date of the text, or of what comes before its time. */
   public static boolean mayBeDate(Text text) {
     int length = TimesOfDay.lengthBeforeAny(text);
     if (length < SHORTEST || text.length() > LONGEST) {
+      return false;
+    }
+    if (!hasEnoughParts(start(text, text.length()))) {
       return false;
     }
     String slashed = start(text, length).replace('-', '/').replace('.', '/');
@@ -389,7 +363,7 @@ public final class Dates {
 
   private long read(Column column, String written, boolean certainToo) {
     DatePattern.Reading reading = given == null ? null : given.read(written);
-    if (reading == null && certainToo && plainIsIso) {
+    if (reading == null && certainToo && plainIsIso && hasEnoughParts(written)) {
       for (int i = 0; reading == null && i < Spellings.CERTAIN.size(); i++) {
         int spelling = (lastSpelling + i) % Spellings.CERTAIN.size();
         reading = Spellings.CERTAIN.get(spelling).read(written);
@@ -397,6 +371,20 @@ public final class Dates {
       }
     }
     return reading == null ? NOT_PLAIN : inCentury(column, written, reading);
+  }
+
+  /** Each of the {@link Spellings} has two numbers at least, or is eight digits. */
+  private static boolean hasEnoughParts(String written) {
+    int numbers = 0;
+    int digits = 0;
+    boolean inNumber = false;
+    for (int at = 0; at < written.length(); at++) {
+      boolean digit = written.charAt(at) >= '0' && written.charAt(at) <= '9';
+      numbers += digit && !inNumber ? 1 : 0;
+      digits += digit ? 1 : 0;
+      inNumber = digit;
+    }
+    return numbers > 1 || digits >= "yyyyMMdd".length();
   }
 
   private long inCentury(Column column, String written, DatePattern.Reading reading) {

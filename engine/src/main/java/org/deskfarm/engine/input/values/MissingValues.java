@@ -8,11 +8,13 @@ public final class MissingValues {
   private static final Set<String> WORDS =
       Set.of("", "-", "na", "n/a", "nan", "null", "none", "\\n");
 
+  private static final int LONGEST = WORDS.stream().mapToInt(String::length).max().orElseThrow();
+
   public static final String USUAL = "NA";
 
   private MissingValues() {}
 
   public static boolean include(String value) {
-    return WORDS.contains(value.toLowerCase(Locale.ROOT));
+    return value.length() <= LONGEST && WORDS.contains(value.toLowerCase(Locale.ROOT));
   }
 }

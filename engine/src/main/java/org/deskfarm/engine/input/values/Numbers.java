@@ -191,7 +191,7 @@ public final class Numbers {
     if (digits != NOT_PLAIN) {
       return (double) digits / TENS[scale];
     }
-    double value = fullPrecision(text);
+    double value = mayBeDouble(text) ? fullPrecision(text) : Double.NaN;
     if (Double.isNaN(value) && mayBeNumber(text)) {
       String written =
           new String(text.toByteArray(), UTF_8).replace('\uFFFD', ' ').replace('%', ' ');
@@ -314,6 +314,20 @@ public final class Numbers {
     } catch (NumberFormatException e) {
       return Double.NaN;
     }
+  }
+
+  /** Spares {@link #fullPrecision} an exception for each date, time and address. */
+  private static boolean mayBeDouble(Text text) {
+    byte before = 'e';
+    for (int at = 0; at < text.length(); at++) {
+      byte next = text.byteAt(at);
+      boolean sign = (next == '-' || next == '+') && (before | ' ') == 'e';
+      if (!(isDigit(next) || next == '.' || (next | ' ') == 'e' || sign)) {
+        return false;
+      }
+      before = next;
+    }
+    return true;
   }
 
   private static boolean isDigit(byte character) {

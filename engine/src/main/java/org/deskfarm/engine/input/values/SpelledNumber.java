@@ -83,11 +83,24 @@ public record SpelledNumber(Column column, String written, BigDecimal value) {
 
   /** Null if it is no number with this decimal mark. */
   public static @Nullable BigDecimal valueOf(String written, String mark) {
-    if (ACCOUNTING_ZERO.matcher(written).matches()) {
+    if (hasStraySigns(written)) {
+      return null;
+    } else if (ACCOUNTING_ZERO.matcher(written).matches()) {
       return BigDecimal.ZERO;
     }
     Matcher parts = written.length() > LONGEST ? null : parts(written, mark);
     return parts == null ? null : value(parts);
+  }
+
+  /** Quick, and true only of what is no number with any mark. */
+  public static boolean hasStraySigns(String written) {
+    for (int at = 0; at < written.length(); at++) {
+      char next = written.charAt(at);
+      if (next > ' ' && next < 0x80 && "0123456789.,-+eE$()'".indexOf(next) < 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The value, unless its writer may have rounded it. */

@@ -77,12 +77,20 @@ final class LeadingTotals {
 
   /** Seeking the word is slow, so ids and free text are searched only where a label is expected. */
   private boolean saysTotal(String value, boolean expected) {
-    return (expected
-            || (value.length() <= LONGEST_LABEL && value.chars().noneMatch(Character::isDigit)))
+    return (expected || (value.length() <= LONGEST_LABEL && !hasDigit(value)))
         && (value.equals(ClosingRow.MARGIN)
             || (known.size() < MOST_KNOWN
                 ? known.computeIfAbsent(value, RowLabel::hasWord)
                 : RowLabel.hasWord(value)));
+  }
+
+  private static boolean hasDigit(String value) {
+    for (int at = 0; at < value.length(); at++) {
+      if (Character.isDigit(value.charAt(at))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isDue(double[] figures) {

@@ -117,10 +117,11 @@ final class RunningSum {
 
   /** The same for a figure that has been added, as a total of all the others. */
   double evidenceAmongOthers(double figure) {
-    return size > 2 * Math.abs(sum)
-            || Arrays.stream(recent).filter(term -> term == figure).count() > 1
+    double bits =
+        size > 2 * Math.abs(sum) ? NO_MATCH : evidence(figure, sum - figure, terms - 1, true);
+    return bits == NO_MATCH || Arrays.stream(recent).filter(term -> term == figure).count() > 1
         ? NO_MATCH
-        : evidence(figure, sum - figure, terms - 1, true);
+        : bits;
   }
 
   private double evidence(double figure, double expected, long count, boolean growing) {
