@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -18,12 +19,12 @@ import org.deskfarm.engine.input.infer.Ending;
 import org.deskfarm.engine.input.infer.FileSchema;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.engine.input.scan.TextEdges;
-import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.text.FileKind;
 import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.FileSummary;
 import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.format.wire.TypedColumn;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the schemas of one put's files, beside their upload. Any thread may hand it a file. */
@@ -38,6 +39,7 @@ final class Judges implements AutoCloseable {
   private final PutSource source;
   private final String path;
   private final PutOptions options;
+  private final DeclaredColumns declared;
 
   // By the files' numbers.
   private final @Nullable FileSummary[] summaries;
@@ -58,6 +60,7 @@ final class Judges implements AutoCloseable {
     this.source = source;
     this.path = path;
     this.options = options;
+    declared = new DeclaredColumns(options.readings(), path);
     summaries = new FileSummary[source.files.size()];
     columns = new ByteString[summaries.length];
     emptyRows = new long[summaries.length];
@@ -187,6 +190,12 @@ final class Judges implements AutoCloseable {
     requireNoRefusal();
     columns[file] = distinct.computeIfAbsent(schema.storedColumns(), stored -> stored);
     summaries[file] = schema.summary();
+    if (source.merging == null) {
+      declared.add(
+          source.files.get(file),
+          schema.columns().getColumnsList().stream().map(TypedColumn::getName).toList(),
+          schema.summary().getRows() > 0);
+    }
     // A letter or a log has blank lines too, but no sure header.
     emptyRows[file] = columns[file].isEmpty() ? 0 : schema.emptyRows();
   }
@@ -238,11 +247,11 @@ final class Judges implements AutoCloseable {
   void finish() throws IOException, InterruptedException {
     crew.finish();
     if (source.merging == null && !distinct.isEmpty()) {
-      var declared = new DeclaredColumns(options.readings());
-      distinct.keySet().stream()
-          .flatMap(stored -> ColumnTypes.unpack(stored).getColumnsList().stream())
-          .forEach(column -> declared.found(column.getName()));
       declared.requireFound();
+      Optional<String> lack = declared.lacking().values().stream().findFirst();
+      if (lack.isPresent()) {
+        throw new IOException(lack.get() + ". Nothing was stored");
+      }
     }
   }
 

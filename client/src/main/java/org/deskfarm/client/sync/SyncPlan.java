@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -112,6 +113,10 @@ final class SyncPlan {
     steps.values().stream()
         .filter(SyncStep::isDay)
         .forEach(day -> day.faults.putAll(faultsOfEveryDay));
+  }
+
+  Collection<SourceFile.Rereadable> filesOfAllParts() {
+    return files.values();
   }
 
   /** Whether the source surely has nothing of this name. */

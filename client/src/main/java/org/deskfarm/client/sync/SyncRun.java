@@ -29,6 +29,7 @@ public final class SyncRun {
 
   private final Requests requests;
   private final Transfers transfers;
+  private final Names names;
   private final StoredTwins twins;
   private final SyncPlan plan;
   private final long listedAt;
@@ -44,6 +45,7 @@ public final class SyncRun {
       throws IOException, InterruptedException {
     this.requests = requests;
     this.transfers = transfers;
+    this.names = names;
     this.source = source;
     this.options = options;
     // In this order, what another PC stores meanwhile is never taken for a file that the source has
@@ -71,8 +73,10 @@ public final class SyncRun {
             : options.put().readAs(options.put().readings().settled(due, stored.readings()));
     if (stored.files.values().stream()
         .noneMatch(file -> put.readings().areAmong(file.getReading()))) {
-      new DeclaredColumns(put.readings()).requireAmong(dueOf(plan.steps.values()));
+      new DeclaredColumns(put.readings(), stored.path).requireAmong(dueOf(plan.steps.values()));
     }
+    LostColumns.mark(plan, stored, put.readings(), names);
+    batches = SyncBatches.of(plan.steps.values());
     Set<String> told = new HashSet<>();
     Consumer<SyncStep> tell =
         step ->
@@ -84,7 +88,7 @@ public final class SyncRun {
                   }
                 });
     plan.steps.values().forEach(tell);
-    long total = due.stream().mapToLong(SourceFile::size).sum();
+    long total = batches.stream().flatMap(List::stream).mapToLong(SyncStep::dueBytes).sum();
     long done = 0;
     for (List<SyncStep> steps : batches) {
       long before = done;

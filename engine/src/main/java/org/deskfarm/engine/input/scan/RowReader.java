@@ -212,6 +212,11 @@ public final class RowReader extends RecordReader implements RowInput {
     return filter.emptyRows();
   }
 
+  /** Whether any row follows the header in the file's head. */
+  public boolean startsWithRows() {
+    return !header.sample().isEmpty();
+  }
+
   /** The same for every row of the file. */
   @Override
   public int fieldCount() {
