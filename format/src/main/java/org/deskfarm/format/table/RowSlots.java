@@ -94,7 +94,7 @@ final class RowSlots {
       int zeros = Long.numberOfTrailingZeros(digits | firstKept | begun[row]) & -Byte.SIZE;
       Words.put(bytes, ends[row], (digits | ZEROS) >>> zeros);
       ends[row] += Long.BYTES - (zeros >>> 3);
-      begun[row] = (zeros - Long.SIZE) >>> 31;
+      begun[row] = ((long) zeros - Long.SIZE) >>> 63;
     }
   }
 
