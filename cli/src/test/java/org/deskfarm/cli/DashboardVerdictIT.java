@@ -53,6 +53,25 @@ final class DashboardVerdictIT extends OnOneFarm {
   }
 
   @Test
+  void aUserWhoseQuotaCannotHoldAnotherOutputIsWarned(@TempDir Path profile) throws Exception {
+    farm.ok("user", "add", "ann");
+    farm.ok("--profile=ann.profile", "put", write("may.csv", "a\n".repeat(50_000)), "/ann/");
+    farm.ok(
+        "--profile=ann.profile",
+        "stream",
+        "--mapper=cat",
+        "--reducers=0",
+        "--input=/ann/may.csv",
+        "--output=/ann/out");
+    farm.ok("user", "quota", "ann", "290kB");
+    try (var browser = new Browser(profile)) {
+      serve(browser, "--profile=ann.profile", "dashboard", "--input", "/ann/may.csv");
+
+      browser.awaitText("tonight", "May not fit", "left of the quota", "needed");
+    }
+  }
+
+  @Test
   void aUserWhoMayReadNothingIsToldSo(@TempDir Path profile, @TempDir Path later) throws Exception {
     farm.ok("user", "add", "eve");
     farm.ok("put", write("july.csv", "a\n"), "/closed/");

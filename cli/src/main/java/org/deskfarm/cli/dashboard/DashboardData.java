@@ -80,6 +80,8 @@ final class DashboardData implements Server.Source {
     data.addProperty("nothing_to_read", !mayRead.get());
     data.addProperty(
         "over_quota", usage.get().stream().map(UserUsage::getObjection).collect(joining()));
+    String viewer = cluster.credentials().identity().name();
+    data.addProperty("little_quota", QuotaOutlook.warning(viewer, usage.get(), jobs.get()));
     return data;
   }
 

@@ -251,7 +251,7 @@ function showInputs(data, total) {
   if (data.chunks.OUT_OF_REACH > 0 && elsewhere.length === 0 && !checked.some(([, input]) => input.unreachable > 0)) {
     notes.push(`What is out of reach is in the trash${seesAll ? ' or a snapshot' : ', a snapshot or files that you may not read'}.`);
   }
-  notes.push(...lostElsewhere, ...stops, ...doubts);
+  notes.push(...lostElsewhere, ...stops, ...(data.little_quota && !data.over_quota ? [data.little_quota] : []), ...doubts);
   if (checked.some(([, input]) => input.forbidden)) showFigure('tonight', 'bad', 'Not shared', ...notes);
   else if (checked.some(([, input]) => input.refusal)) showFigure('tonight', 'bad', 'Not found', ...notes);
   else if (checked.some(([, input]) => input.problems.some(destroyed))) showFigure('tonight', 'bad', 'Data lost', ...notes);
@@ -259,6 +259,7 @@ function showInputs(data, total) {
   else if (stops.length > 0) showFigure('tonight', 'bad', 'Cannot commit', ...notes);
   else if (lostElsewhere.length > 0) showFigure('tonight', 'bad', 'Other data lost', ...notes);
   else if (total === 0 || data.nothing_to_read || checked.some(([, input]) => input.chunks === 0)) showFigure('tonight', 'warn', 'Empty', ...notes);
+  else if (data.little_quota) showFigure('tonight', 'warn', 'May not fit', ...notes);
   else if (doubts.length > 0) showFigure('tonight', 'warn', 'May have to wait', ...notes);
   else showFigure('tonight', 'good', 'In reach', ...notes);
 }
