@@ -16,14 +16,14 @@ final class QueryStatusView {
       LoggedQuery query, List<LoggedJob> stages, Function<JobHistory, JobStatus> current) {
     JobStatus.Builder status = query.history.status().toBuilder();
     double done = status.getQuery().getStagesDone();
+    double running = 0;
     // Only the answer's stage is known to be the last.
     boolean last =
         stages.stream().anyMatch(each -> each.spec.getProgram().getStage().getSql().getAnswer());
-    double all = done + stages.size() + (last ? 0 : 1);
     for (LoggedJob each : stages) {
       JobStatus stage = current.apply(each.history);
       StageFigures.add(status, stage);
-      done += stage.getProgress();
+      running += stage.getProgress();
       if (stage.hasStall()) {
         status.setStall(stage.getStall());
       }
@@ -31,6 +31,8 @@ final class QueryStatusView {
         status.setWarning(stage.getWarning());
       }
     }
-    return status.setProgress(done / all);
+    // One more stage is always taken to be ahead, so no stage's start sets the progress back.
+    return status.setProgress(
+        last ? (done + running) / (done + 1) : (done + running) / (done + running + 1));
   }
 }

@@ -53,6 +53,7 @@ public final class Forecasts {
   private final Map<Long, Long> chained = new LinkedHashMap<>();
 
   private final Map<Long, JobStatus> lastRuns = new LinkedHashMap<>();
+  private final Map<Long, Double> furthest = new LinkedHashMap<>();
   private long updatedAt;
 
   public Forecasts(
@@ -76,6 +77,7 @@ public final class Forecasts {
     updatedAt = now;
     entries.keySet().removeIf(run -> !run.equals(runs.apply(run.job.id())));
     lastRuns.keySet().removeIf(job -> !jobs.unfinished(job));
+    furthest.keySet().removeIf(job -> !jobs.unfinished(job));
     List<JobExecution> running = new ArrayList<>();
     for (LoggedJob job : jobs.running()) {
       JobExecution run = runs.apply(job.id());
@@ -116,6 +118,8 @@ public final class Forecasts {
         status.setMillisLeft(atLeast);
       }
     }
+    // Work that is lost or done again makes the progress stand still.
+    status.setProgress(furthest.merge(status.getJob(), status.getProgress(), Math::max));
     long end = status.getSubmittedMillis() + status.getElapsedMillis() + atLeast;
     return status.setLate(status.getDeadlineMillis() != 0 && end > status.getDeadlineMillis());
   }

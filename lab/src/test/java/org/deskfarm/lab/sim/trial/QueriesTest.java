@@ -3,18 +3,22 @@ package org.deskfarm.lab.sim.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.deskfarm.core.jobs.state.StageIds;
 import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.WatchJob;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +61,27 @@ class QueriesTest {
     scene.office.pcs.forEach(Pc::start);
 
     assertThat(finish(query).getQuery().getStagesRedone()).isEqualTo(1);
+  }
+
+  @EverySeed
+  void aJoinAloneOnlyMovesForwardAndLosesNoTimeToOtherJobs(long seed) {
+    scene = new Scene(seed, 3);
+    asker = new QueryUser(scene.office, scene.user);
+    scene.office.pcs.forEach(pc -> pc.slowness = 8);
+    long query = submit("", 0);
+
+    List<Double> progress = new ArrayList<>();
+    while (scene.office.history.books().jobs.get(query).getStatus().getState()
+        == JobState.RUNNING) {
+      var watch = JobRequest.newBuilder().setWatch(WatchJob.newBuilder().setJob(query));
+      Reply reply = new Rescuer(scene.office).ask(Request.newBuilder().setJob(watch));
+      progress.add(reply.getJob().getStatus().getProgress());
+      scene.office.runFor(200);
+    }
+
+    assertThat(progress).isSorted();
+    assertThat(progress.stream().distinct()).hasSizeGreaterThan(8);
+    assertThat(finish(query).getFigures().getQueuedMillis()).isZero();
   }
 
   @EverySeed
