@@ -141,7 +141,7 @@ final class PhaseFindings {
       case WAITING, UNRECOGNIZED ->
           pc.getLastRepeat() == Repeat.AFTER_DELAY
               ? "it took over a task that was late on another PC"
-              : "it lost most time " + activity(pc.getMostWaited());
+              : "it spent longer than others " + activity(pc.getMostWaited());
     };
   }
 

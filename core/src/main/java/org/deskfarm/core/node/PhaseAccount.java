@@ -18,7 +18,7 @@ final class PhaseAccount {
   private static final long LONGEST_GAP_MILLIS = 30_000;
 
   /** CPU time comes in steps of 10 ms. */
-  private static final long TELLING_CPU_MILLIS = 50;
+  private static final long TELLING_MILLIS = 50;
 
   final long job;
   final Phase phase;
@@ -155,7 +155,7 @@ final class PhaseAccount {
     }
     float[] latest = Arrays.copyOf(paces, Math.min(told.getTasks(), PACES_KEPT));
     Arrays.sort(latest);
-    told.setUsualPace(latest.length == 0 ? 0 : latest[(latest.length - 1) / 2]);
+    told.setUsualPace(latest.length == 0 ? 0 : latest[latest.length / 4]);
   }
 
   /** The CPU time is exact. The workers' looks divide the rest. */
@@ -174,6 +174,6 @@ final class PhaseAccount {
     all[SlotUse.USE_PROGRAM_VALUE] += fit * asleep;
     all[SlotUse.USE_SENDING_VALUE] += sending;
     all[SlotUse.USE_CORES_VALUE] += coreless - sending;
-    told.setStretch(computing < TELLING_CPU_MILLIS ? 0 : (float) (1 + coreless / computing));
+    told.setStretch(held - coreless < TELLING_MILLIS ? 0 : (float) (held / (held - coreless)));
   }
 }

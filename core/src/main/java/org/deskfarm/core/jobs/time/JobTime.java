@@ -10,19 +10,19 @@ import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.PcTime;
 import org.deskfarm.format.wire.Phase;
 import org.deskfarm.format.wire.PhaseTime;
+import org.deskfarm.format.wire.Report;
 
 /** One running job's accounts under one leader. Times count from the job's submit. */
 public final class JobTime {
   private final Map<Phase, Map<String, PcRow>> rows = new EnumMap<>(Phase.class);
 
-  /** {@code boot} tells the peer's processes apart. */
-  public void heard(String peer, long boot, PcTime account, long now) {
+  public void heard(String peer, Report report, PcTime account, long now) {
     Map<String, PcRow> phase = rows.computeIfAbsent(account.getPhase(), _ -> new LinkedHashMap<>());
     PcRow row = phase.get(peer);
     if (row == null) {
-      phase.put(peer, new PcRow(peer, boot, account, now));
+      phase.put(peer, new PcRow(peer, report, account, now));
     } else {
-      row.update(boot, account, now);
+      row.update(report, account, now);
     }
   }
 
@@ -61,6 +61,8 @@ public final class JobTime {
   }
 
   private static boolean hasMore(Map<String, PcRow> heard, PhaseTime table) {
-    return heard.values().stream().mapToInt(PcRow::tasks).sum() >= table.getTasks();
+    int tasks = heard.values().stream().mapToInt(PcRow::tasks).sum();
+    return tasks > table.getTasks()
+        || (tasks == table.getTasks() && heard.size() >= table.getPcs());
   }
 }

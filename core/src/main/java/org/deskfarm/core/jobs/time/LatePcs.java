@@ -1,6 +1,7 @@
 package org.deskfarm.core.jobs.time;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
@@ -9,6 +10,7 @@ import org.deskfarm.core.jobs.time.PhaseTable.Part;
 import org.deskfarm.format.wire.LatePc;
 import org.deskfarm.format.wire.LatePc.Reason;
 import org.deskfarm.format.wire.PcTime;
+import org.deskfarm.format.wire.Phase;
 import org.deskfarm.format.wire.PhaseTime;
 import org.deskfarm.format.wire.Repeat;
 import org.deskfarm.format.wire.SlotUse;
@@ -25,18 +27,26 @@ final class LatePcs {
   private static final double LEAST_PART = 1.0 / 3;
 
   private final List<Part> parts;
+  private final long start;
   private final double usualPace;
   private final double meanPace;
   private final double stretch;
   private final double taskMillis;
   private final double busyMillis;
 
-  LatePcs(List<Part> parts) {
+  /** By use, the time of the mean slot until its PC had finished. */
+  private final double[] meanUses = new double[PcRow.USES];
+
+  LatePcs(List<Part> parts, long start) {
+    this.start = start;
+    parts.forEach(part -> PhaseTable.add(part, start, part.end(), meanUses));
+    int slots = parts.stream().mapToInt(part -> part.row().slots()).sum();
+    Arrays.setAll(meanUses, use -> meanUses[use] / slots);
     this.parts = parts;
     usualPace = median(row -> row.latest().getUsualPace());
     meanPace = median(LatePcs::meanPace);
     stretch = median(row -> row.latest().getStretch());
-    taskMillis = median(row -> (double) row.taskMillis() / Math.max(1, row.tasks()));
+    taskMillis = median(LatePcs::taskMillis);
     busyMillis = median(LatePcs::busyMillis);
   }
 
@@ -58,9 +68,12 @@ final class LatePcs {
 
   private LatePc describe(Part part, long half) {
     PcRow row = part.row();
+    double[] excess = new double[PcRow.USES];
+    PhaseTable.add(part, start, part.end(), excess);
+    Arrays.setAll(excess, use -> excess[use] / row.slots() - meanUses[use]);
     int most = SlotUse.USE_SENDING_VALUE;
     for (int use = most; use < PcRow.USES; use++) {
-      most = row.slotMillis(use) > row.slotMillis(most) ? use : most;
+      most = excess[use] > excess[most] ? use : most;
     }
     return LatePc.newBuilder()
         .setPeer(row.peer)
@@ -105,12 +118,14 @@ final class LatePcs {
    */
   private double slowness(PcRow row) {
     PcTime account = row.latest();
-    // A dear task sways the mean, and the fixed cost of small ones sways the median.
+    // A dear task sways the mean, and the fixed cost of small ones sways the quartile.
     double times =
         account.getTasks() > 1
             ? Math.min(ratio(account.getUsualPace(), usualPace), ratio(meanPace(row), meanPace))
             : ratio(account.getStretch(), stretch);
-    return Math.max(1, times);
+    // Beside a busy key all reduces are small, and their fixed cost says nothing of the PC.
+    boolean reduces = account.getPhase() == Phase.REDUCE_PHASE && account.getTasks() > 1;
+    return Math.max(1, reduces ? Math.min(times, ratio(taskMillis(row), taskMillis)) : times);
   }
 
   private double longestOnUsualPc(PcRow row) {
@@ -119,6 +134,10 @@ final class LatePcs {
 
   private static double meanPace(PcRow row) {
     return (double) row.taskMillis() / Math.max(1, Math.max(row.tasks(), row.records()));
+  }
+
+  private static double taskMillis(PcRow row) {
+    return (double) row.taskMillis() / Math.max(1, row.tasks());
   }
 
   private static double busyMillis(PcRow row) {

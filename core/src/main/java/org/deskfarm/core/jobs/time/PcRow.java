@@ -1,6 +1,7 @@
 package org.deskfarm.core.jobs.time;
 
 import org.deskfarm.format.wire.PcTime;
+import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.SlotUse;
 
 /** What the leader has heard from one PC about one phase. Times count from the job's submit. */
@@ -9,26 +10,35 @@ final class PcRow {
 
   final String peer;
   private final PcTime first;
-  private final long firstHeardAt;
+  private long beganAt;
   private PcTime latest;
-  private long heardAt;
   private long boot;
+  private long session;
+
+  /** When its latest account began, by the PC's own clock and the quickest of its messages. */
+  private long origin;
 
   /** The sums of its earlier processes, which the one that runs now knows nothing of. */
   private PcTime before = PcTime.getDefaultInstance();
 
-  PcRow(String peer, long boot, PcTime account, long now) {
+  PcRow(String peer, Report report, PcTime account, long now) {
     this.peer = peer;
-    this.boot = boot;
+    boot = report.getBoot();
+    session = report.getSession();
     first = account;
-    firstHeardAt = now;
     latest = account;
-    heardAt = now;
+    origin = now - account.getBeganAgo();
+    beganAt = origin;
   }
 
-  void update(long fromBoot, PcTime account, long now) {
-    if (fromBoot != boot) {
-      boot = fromBoot;
+  void update(Report report, PcTime account, long now) {
+    // Between two sessions the PC may have slept, and its clock with it.
+    boolean unbroken = report.getBoot() == boot && report.getSession() == session;
+    origin = Math.min(unbroken ? origin : Long.MAX_VALUE, now - account.getBeganAgo());
+    beganAt = Math.min(beganAt, origin);
+    session = report.getSession();
+    if (report.getBoot() != boot) {
+      boot = report.getBoot();
       var sums =
           PcTime.newBuilder()
               .setTasks(tasks())
@@ -41,7 +51,6 @@ final class PcRow {
       before = sums.build();
     }
     latest = account;
-    heardAt = now;
   }
 
   PcTime first() {
@@ -57,17 +66,17 @@ final class PcRow {
   }
 
   long beganAt() {
-    return firstHeardAt - first.getBeganAgo();
+    return beganAt;
   }
 
   /** The end of the span that it has accounted for. */
   long endedAt() {
-    return heardAt - latest.getEndedAgo();
+    return origin + latest.getBeganAgo() - latest.getEndedAgo();
   }
 
   /** Of use only if {@link PcTime#hasFinishedAgo}. */
   long finishedAt() {
-    return heardAt - latest.getFinishedAgo();
+    return origin + latest.getBeganAgo() - latest.getFinishedAgo();
   }
 
   long slotMillis(int use) {

@@ -63,7 +63,7 @@ final class PhaseTable {
     for (double sum : sums) {
       table.addSlotMillis(Math.round(sum));
     }
-    new LatePcs(parts).addTo(table);
+    new LatePcs(parts, start).addTo(table);
     return table;
   }
 
@@ -87,7 +87,7 @@ final class PhaseTable {
   }
 
   /** Adds each moment of each of the PC's slots from {@code start} to {@code until}, once. */
-  private static void add(Part part, long start, long until, double[] sums) {
+  static void add(Part part, long start, long until, double[] sums) {
     PcRow row = part.row;
     long began = Math.clamp(row.beganAt(), start, until);
     long ended = Math.clamp(row.endedAt(), began, until);

@@ -76,7 +76,7 @@ public final class Timekeeper {
       PcTime account = report.getTimes(i);
       Entry entry = entries.get(account.getJob());
       if (entry != null) {
-        entry.time.heard(peer, report.getBoot(), account, loop.now() - entry.submittedAt);
+        entry.time.heard(peer, report, account, loop.now() - entry.submittedAt);
       }
     }
   }
