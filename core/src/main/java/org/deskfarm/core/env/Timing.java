@@ -37,7 +37,8 @@ public final class Timing {
   }
 
   /**
-   * The peers call on a new leader over this long, since each TLS handshake costs it a millisecond.
+   * Peers that must connect to a new leader do so over this long, since each TLS handshake costs it
+   * a millisecond.
    */
   public static long arrivalMillis(int peers) {
     return peers;

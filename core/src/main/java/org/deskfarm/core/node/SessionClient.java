@@ -229,7 +229,8 @@ public final class SessionClient implements Network.Receiver {
         // It neither ended the session nor closed the connection, so it is probably asleep.
         storage.avoid(link.remote().name());
       }
-      long turn = Timing.turnMillis(directory.size(), loop.random());
+      long turn =
+          heirs.hasCalled(leader) && !same ? 0 : Timing.turnMillis(directory.size(), loop.random());
       openAt = loop.now() + turn;
       close();
       loop.after(turn, this::openIfClosed);

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * Attempts outlive sessions, and a result is kept until some leader retires it.
  */
 public final class TaskSlots {
-  /** With this many tasks queued for each slot, the leader needn't hear of each that ends. */
-  private static final int AMPLE_QUEUE = 2;
+  /** A leased map that has been fetching for less is as good as unbegun. */
+  private static final long PROMPT_FETCH_MILLIS = 500;
 
   /** As long as an idle worker stays. */
   private static final long WARM_MILLIS = 120_000;
@@ -43,6 +43,7 @@ public final class TaskSlots {
   private final Work work;
   private final Runnable news;
   private final Map<Long, Ticket> tickets = new LinkedHashMap<>();
+  private final HeldMaps held = new HeldMaps();
   private final Map<Long, Gather> jobs = new LinkedHashMap<>();
   private final Set<Ticket> unreported = new LinkedHashSet<>();
 
@@ -71,6 +72,7 @@ public final class TaskSlots {
   void reset(int count, long memoryAllowance) {
     // No queued attempt may start in the place of one that is stopped.
     this.memoryAllowance = -1;
+    held.clear();
     List.copyOf(tickets.keySet()).forEach(this::retire);
     // The leader sends a peer without slots no orders about jobs, not even to forget them.
     if (count == 0) {
@@ -83,12 +85,12 @@ public final class TaskSlots {
   }
 
   boolean busy() {
-    return !jobs.isEmpty() || !tickets.isEmpty();
+    return !jobs.isEmpty() || !tickets.isEmpty() || !held.isEmpty();
   }
 
   void obey(JobOrder order) {
     switch (order.getKindCase()) {
-      case START -> start(order.getStart());
+      case START -> accept(order.getStart());
       case RETIRE -> retire(order.getRetire());
       case GATHER -> {
         jobs.put(order.getGather().getJob(), order.getGather());
@@ -107,6 +109,7 @@ public final class TaskSlots {
     report.addAllGathering(jobs.values());
     unreported.addAll(tickets.values());
     describe(report, true);
+    held.describe(report);
   }
 
   void describeChanges(Report.Builder report) {
@@ -115,7 +118,16 @@ public final class TaskSlots {
 
   /** A map's name lists hundreds of splits, and only a leader that must adopt it needs them. */
   private void describe(Report.Builder report, boolean named) {
-    for (Ticket ticket : unreported) {
+    for (var each = unreported.iterator(); each.hasNext(); ) {
+      Ticket ticket = each.next();
+      if (ticket.asGoodAsUnbegun()) {
+        if (named) {
+          report.addLeased(ticket.describe().toBuilder().setTask(ticket.name));
+        }
+        continue;
+      }
+      each.remove();
+      ticket.told = true;
       if (ticket.result == null) {
         AttemptProgress progress = ticket.describe();
         report.addProgress(named ? progress.toBuilder().setTask(ticket.name).build() : progress);
@@ -123,16 +135,30 @@ public final class TaskSlots {
         report.addDone(ticket.result);
       }
     }
-    unreported.clear();
     meter.describe(report, named);
   }
 
-  private void start(StartAttempt order) {
+  private void accept(StartAttempt order) {
     long job = order.getTask().getJob();
     jobs.putIfAbsent(job, Gather.newBuilder().setJob(job).build());
     if (order.hasBoundaries()) {
       boundaries.put(job, order.getBoundaries());
     }
+    if (order.getLeaseWindow() > 0) {
+      held.add(order);
+      beginHeld();
+    } else {
+      start(order);
+    }
+  }
+
+  private void beginHeld() {
+    for (StartAttempt next = held.next(slots); next != null; next = held.next(slots)) {
+      start(next);
+    }
+  }
+
+  private void start(StartAttempt order) {
     var ticket = new Ticket(order);
     tickets.put(order.getTask().getAttempt(), ticket);
     if (ticket.memory <= memoryAllowance) {
@@ -149,6 +175,7 @@ public final class TaskSlots {
   }
 
   private void retire(long attempt) {
+    held.takeBack(attempt);
     Ticket ticket = tickets.remove(attempt);
     if (ticket != null) {
       unreported.remove(ticket);
@@ -158,6 +185,7 @@ public final class TaskSlots {
   }
 
   private void forget(long job) {
+    held.forget(job);
     boundaries.remove(job);
     meter.forget(job);
     if (jobs.remove(job) != null) {
@@ -195,6 +223,7 @@ public final class TaskSlots {
   public final class Ticket {
     private final int priority;
     private final boolean ahead;
+    private final boolean leased;
     private final boolean unmeasured;
     private final long memory;
     private final TaskName name;
@@ -203,6 +232,7 @@ public final class TaskSlots {
     private final SlotMeter.Watch watch;
     private Runnable compute = () -> {};
     private boolean hasSlot;
+    private boolean told;
     private long enteredAt = clock.getAsLong();
     private long steppedAt = enteredAt;
     private @Nullable AttemptDone result;
@@ -210,6 +240,7 @@ public final class TaskSlots {
     private Ticket(StartAttempt order) {
       priority = order.getPriority();
       ahead = order.getAhead();
+      leased = order.getLeaseWindow() > 0;
       unmeasured = order.getUnmeasured();
       memory = TaskMemory.need(order.getTask().getProgram());
       progress =
@@ -278,11 +309,10 @@ public final class TaskSlots {
     public void computed() {
       enter(Stage.STORING);
       yieldSlot();
-      if (!ahead
-          || tickets.values().stream().filter(Ticket::queued).count()
-              < (long) AMPLE_QUEUE * slots) {
-        news.run();
+      if (leased) {
+        held.computed();
       }
+      carryOn(false);
     }
 
     /** The attempt is over, in whatever way. */
@@ -302,13 +332,31 @@ public final class TaskSlots {
       watch.end(result, !equals(tickets.get(progress.getAttempt())));
       changed();
       yieldSlot();
-      // Only short tasks are queued, so a success can go with the news of the next free slot.
-      if (!ahead
-          || progress.getStage() != Stage.STORING
-          || !done.getResult().hasOutput()
-          || tickets.values().stream().noneMatch(Ticket::queued)) {
+      if (leased) {
+        if (progress.getStage() != Stage.STORING) {
+          held.computed();
+        }
+        held.ended();
+      }
+      carryOn(!done.getResult().hasOutput());
+    }
+
+    /** While the lease is ample, good news can wait for the heartbeat. */
+    private void carryOn(boolean setback) {
+      beginHeld();
+      if (!leased || setback || held.ranLow()) {
         news.run();
       }
+    }
+
+    /** The leader is not told of it, and so may still take it back. */
+    private boolean asGoodAsUnbegun() {
+      return leased
+          && !told
+          && result == null
+          && (queued()
+              || (progress.getStage() == Stage.FETCHING
+                  && clock.getAsLong() - enteredAt < PROMPT_FETCH_MILLIS));
     }
 
     private boolean queued() {

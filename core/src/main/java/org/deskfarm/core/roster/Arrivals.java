@@ -136,13 +136,11 @@ final class Arrivals {
   }
 
   /**
-   * The same, until none has come for as long as the others took. In an exodus too few ever come,
-   * and a wrong guess here only has some work done twice.
+   * The same, until none has come for a moment. In an exodus too few ever come, and a wrong guess
+   * here only has some work done twice.
    */
   boolean rushing(int present) {
-    long now = loop.now();
-    return crowdArriving(present)
-        && (now - openedAt < turnsMillis() || now - steppedAt < steppedAt - openedAt);
+    return crowdArriving(present) && loop.now() - Math.max(steppedAt, openedAt) < THINNING_MILLIS;
   }
 
   /** Whether a peer that is absent now has really left. */

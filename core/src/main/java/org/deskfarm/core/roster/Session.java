@@ -107,6 +107,11 @@ public final class Session {
     return busyAt;
   }
 
+  /** When its last report came. */
+  public long heardAt() {
+    return heardAt;
+  }
+
   /** As of the last report. */
   public DiskState disk() {
     return disk;

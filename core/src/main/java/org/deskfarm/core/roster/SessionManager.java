@@ -237,7 +237,13 @@ public final class SessionManager {
         || session.number != report.getSession()) {
       dismiss(link, report.getBoot(), report.getSession(), "");
     } else if (report.getLeaving()) {
-      evict(session, Departure.GAVE_NOTICE, "it gave notice");
+      if (report.getNumber() == session.nextReport) {
+        // It may bring a heartbeat's worth of results.
+        accept(session, report);
+      }
+      if (session.equals(present.get(session.name()))) {
+        evict(session, Departure.GAVE_NOTICE, "it gave notice");
+      }
     } else if (report.getNumber() > session.nextReport) {
       evict(session, "a report of its went missing");
     } else if (report.getNumber() == session.nextReport) {

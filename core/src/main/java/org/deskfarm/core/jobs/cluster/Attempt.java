@@ -27,7 +27,14 @@ public final class Attempt {
   public final long job;
   final long memory;
   public final TaskName task;
-  public final long startedAt;
+
+  /** When it was ordered. A leased map begins some seconds later. */
+  public final long givenAt;
+
+  public long startedAt;
+
+  /** Its peer tells of it with heartbeats, and not as things happen. */
+  public boolean leased;
 
   /** The winning attempt that this one is to replace, or 0. */
   public final long replaces;
@@ -83,10 +90,23 @@ public final class Attempt {
     this.task = task;
     this.worker = worker;
     this.replaces = replaces;
+    givenAt = now;
     startedAt = now;
     stageSince = now;
     advancedAt = now;
     rate = new ProgressRate(now);
+  }
+
+  /** A leased map has been heard of for the first time. */
+  public void began(long at) {
+    startedAt = Math.max(givenAt, at);
+    stageSince = startedAt;
+    advancedAt = startedAt;
+  }
+
+  /** The time at which to judge it. A leased map may have ended since the last heartbeat. */
+  public long asOf(long now) {
+    return leased && !worker.session.late(now) ? worker.session.heardAt() : now;
   }
 
   public void update(AttemptProgress progress, long now) {

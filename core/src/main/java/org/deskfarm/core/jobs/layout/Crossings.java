@@ -124,7 +124,7 @@ public final class Crossings {
   }
 
   public void finished(Attempt attempt, TaskTimes times) {
-    double lead = (context.now() - attempt.startedAt - times.getStoreMillis()) / 1000.0;
+    double lead = (context.now() - attempt.givenAt - times.getStoreMillis()) / 1000.0;
     leadSeconds += (Math.clamp(lead, 0, LONGEST_MAP_SECONDS) - leadSeconds) / 4;
   }
 
@@ -150,7 +150,8 @@ public final class Crossings {
     return optionalMaps > 0;
   }
 
-  public void review(Collection<Attempt> attempts) {
+  /** The {@code leased} maps have yet to begin. */
+  public void review(Collection<Attempt> attempts, Collection<Attempt> leased) {
     mapSeconds = computingSeconds(attempts, _ -> true);
     runningLeadSeconds = computingSeconds(attempts, each -> each.crossingBytes > 0);
     waiting.clear();
@@ -159,6 +160,11 @@ public final class Crossings {
       boolean stuck = context.now() - attempt.advancedAt > STUCK_MILLIS + 1000 * leadSeconds;
       if (attempt.crossingBytes > 0 && !attempt.reported && !stuck) {
         started(attempt);
+      }
+    }
+    for (Attempt map : leased) {
+      if (map.crossingBytes > 0) {
+        started(map);
       }
     }
   }
@@ -172,7 +178,7 @@ public final class Crossings {
         .mapToDouble(
             each ->
                 each.computed() > 0
-                    ? (now - each.stageSince) / 1000.0 / each.fraction
+                    ? (each.asOf(now) - each.stageSince) / 1000.0 / each.fraction
                     : each.weight / MapSizer.USUAL_BYTES_PER_SECOND)
         .map(seconds -> Math.min(seconds, LONGEST_MAP_SECONDS))
         .average()

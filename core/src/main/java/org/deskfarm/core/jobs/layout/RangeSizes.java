@@ -9,8 +9,11 @@ import org.deskfarm.format.wire.MapOutput;
 
 /** About how large each of a job's ranges is, going by the maps that this leader saw finish. */
 public final class RangeSizes {
-  /** Maps report about so many sizes each, on average. */
+  /** Maps report about so many sizes each, on average: at first, and once the sample is large. */
   private static final int SIZES_PER_MAP = 1_000;
+
+  private static final int SIZES_PER_LATER_MAP = 100;
+  private static final int LARGE_SAMPLE_MAPS = 1_000;
 
   private final LoggedJob job;
   private final LongArrayList seen = new LongArrayList();
@@ -24,7 +27,8 @@ public final class RangeSizes {
 
   /** Whether the map that is about to start should report its sections' sizes. */
   public boolean measuresNextMap() {
-    return maps++ % Math.max(1, job.shuffle.ranges().count() / SIZES_PER_MAP) == 0
+    int sizes = maps < LARGE_SAMPLE_MAPS ? SIZES_PER_MAP : SIZES_PER_LATER_MAP;
+    return maps++ % Math.max(1, job.shuffle.ranges().count() / sizes) == 0
         || Tasks.bands(job.shuffle.allBands()).anyMatch(band -> seenInBand[band] == 0);
   }
 

@@ -46,7 +46,8 @@ final class AttemptOrders {
             .setName(task)
             .setReplaces(attempt.replaces)
             .setRepeat(repeat(attempt))
-            .setAhead(attempt.ahead)
+            .setAhead(attempt.ahead || attempt.leased)
+            .setLeaseWindow(attempt.leased ? planner.window(attempt) : 0)
             .setAvoidsDepots(planner.small.avoidsDepots())
             .setPriority(job.spec.getPriority())
             .setOutputStays(planner.outputStays());

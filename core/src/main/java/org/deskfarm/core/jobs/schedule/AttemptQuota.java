@@ -1,6 +1,5 @@
 package org.deskfarm.core.jobs.schedule;
 
-import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.Attempt;
@@ -13,16 +12,12 @@ final class AttemptQuota {
   private static final int ATTEMPTS_PER_SLOT = 3;
 
   private static final int SHORT_ATTEMPTS_PER_SLOT = 5;
+  private static final int LARGE_MAPS_PER_SLOT = 2;
 
   /** Very short maps go on through a pause this long in their holders' syncs. */
   private static final long BRIDGED_MILLIS = 1_200;
 
   private static final long LEAST_MAP_MILLIS = 100;
-
-  /** A slot has this much queued, so that it outlasts a busy leader's answer. */
-  private static final long QUEUED_MILLIS = 600;
-
-  private static final int DEEPEST_QUEUE = 5;
 
   /** A peer that is fetching this much takes no other task that it must fetch. */
   private static final long BUSY_PORT_BYTES = 100_000_000;
@@ -30,25 +25,16 @@ final class AttemptQuota {
   private final long job;
   private final Speculator speculator;
   private final ToLongFunction<Attempt> inputBytes;
-  private final LongSupplier slackMillis;
 
-  AttemptQuota(
-      long job,
-      Speculator speculator,
-      ToLongFunction<Attempt> inputBytes,
-      LongSupplier slackMillis) {
-    this.slackMillis = slackMillis;
+  AttemptQuota(long job, Speculator speculator, ToLongFunction<Attempt> inputBytes) {
     this.job = job;
     this.speculator = speculator;
     this.inputBytes = inputBytes;
   }
 
-  /** How many short tasks a slot may have, with the one that it runs. Near the end, only two. */
-  int queueDepth() {
-    long depth = 1 + QUEUED_MILLIS / Math.max(1, speculator.maps.meanMillis());
-    return depth > 2 && speculator.mapsAreShort() && slackMillis.getAsLong() > 2 * QUEUED_MILLIS
-        ? (int) Math.min(depth, DEEPEST_QUEUE)
-        : 2;
+  /** How many maps such as this one a slot may have under way. */
+  int window(Attempt map) {
+    return map.isLargeMap() ? LARGE_MAPS_PER_SLOT : mapsPerSlot();
   }
 
   boolean isFilled(WorkerState worker, boolean reducing) {
@@ -58,7 +44,7 @@ final class AttemptQuota {
   }
 
   /** Behind a full uplink it would go on taking splits that their other holders could store. */
-  private boolean isBehindWithStoring(WorkerState worker) {
+  boolean isBehindWithStoring(WorkerState worker) {
     int storing = 0;
     for (Attempt each : worker.attempts) {
       storing += each.job == job && each.stage == Stage.STORING && each.isLargeMap() ? 1 : 0;
@@ -74,10 +60,10 @@ final class AttemptQuota {
         > BUSY_PORT_BYTES;
   }
 
-  private long mapsPerSlot() {
+  private int mapsPerSlot() {
     long bridging = BRIDGED_MILLIS / Math.max(LEAST_MAP_MILLIS, speculator.maps.meanMillis());
     return speculator.mapsAreShort()
-        ? Math.max(SHORT_ATTEMPTS_PER_SLOT, bridging) + queueDepth() - 2
+        ? (int) Math.max(SHORT_ATTEMPTS_PER_SLOT, bridging)
         : ATTEMPTS_PER_SLOT;
   }
 

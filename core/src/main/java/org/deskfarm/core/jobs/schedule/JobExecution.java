@@ -4,9 +4,9 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
@@ -36,6 +36,7 @@ import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.Tally;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.TaskTimes;
 import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   private final Runnable roomMade;
   private final MapDisagreements disputes;
 
-  private final AttemptLease lease;
+  private final AttemptIds ids;
   private final JobLogWriter records;
   private final RunningAttempts attempts;
   private final Tally.Builder tally;
@@ -89,14 +90,14 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     this.context = context;
     planner = new Planner(job, context, this);
     exchange = planner.exchange;
-    attempts = new RunningAttempts(job, context, planner, this::discarded);
+    ids = new AttemptIds(job, context);
+    attempts = new RunningAttempts(job, context, planner, this::discarded, ids.voidWork::arose);
     records = new JobLogWriter(job, context, attempts::open, changed);
     tally = records.tally;
 
     stallDetector = new JobStallDetector(context.now());
     disputes = new MapDisagreements(job, peer -> distrust(List.of(peer), Long.MAX_VALUE));
 
-    lease = new AttemptLease(job, context);
     commit = new JobCommit(job, context, exchange, records::append);
     orders = new AttemptOrders(job, context, planner);
     hadBase = job.kept.hasBase();
@@ -115,7 +116,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   public void ousted(Winner winner) {
     planner.changed(winner.getTask());
     exchange.ousted(winner);
-    lease.voidWork.arose();
+    ids.voidWork.arose();
   }
 
   /** Answers a gathering peer, now or when there is news. */
@@ -175,29 +176,39 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     return taskStatus;
   }
 
-  /** Whether this leader has a lease with room to number another attempt. */
-  boolean leased() {
-    return lease.hasRoom();
+  /** Whether this leader has ids for another attempt. */
+  boolean mayNumber() {
+    return ids.hasRoom();
   }
 
   boolean mayOrder() {
-    return leased() && attempts.unheard() < JobWeight.mostOrdersOnTheWay(job.spec);
+    return mayNumber() && attempts.unheard() < JobWeight.mostOrdersOnTheWay(job.spec);
+  }
+
+  /** Leases leave half of the orders that there is memory for to other tasks. */
+  boolean mayLease() {
+    return 2L * planner.leases.all().size() < JobWeight.mostOrdersOnTheWay(job.spec);
   }
 
   boolean hasWork() {
-    return leased() && planner.hasWork() && (job.shuffle.laidOut() || !layingOut);
+    return mayNumber() && planner.hasWork() && (job.shuffle.laidOut() || !layingOut);
   }
 
-  void start(TaskName task, WorkerState worker, boolean ahead) {
+  Attempt start(TaskName task, WorkerState worker, boolean ahead) {
     servedAt = context.now();
-    Winner old = task.getSample() ? null : job.winners.of(task);
-    Attempt attempt =
-        attempts.enter(lease.takeId(), task, worker, old == null ? 0 : old.getAttempt(), false);
-    attempt.ahead = ahead;
-    attempts.ordered(attempt);
     if (job.spec.getProgram().hasStage()) {
       worker.noteQueryOf(job.history.user(), servedAt);
     }
+    if (ahead && planner.suitsLease(task)) {
+      Attempt map = attempts.lease(ids.takeId(), task, worker, false);
+      worker.order(JobOrder.newBuilder().setStart(orders.start(map)));
+      return map;
+    }
+    Winner old = task.getSample() ? null : job.winners.of(task);
+    Attempt attempt =
+        attempts.enter(ids.takeId(), task, worker, old == null ? 0 : old.getAttempt(), false);
+    attempt.ahead = ahead && task.hasRange();
+    attempts.ordered(attempt);
     if (planner.claims.contested(task)) {
       tally.setBackupAttempts(tally.getBackupAttempts() + 1);
     }
@@ -211,6 +222,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
       // The count is logged first, so that it can't fall with this leader.
       records.append(JobRecord.newBuilder(), () -> orderIfStillLost(attempt, counted));
     }
+    return attempt;
   }
 
   /** A holder may have come back while the log was slow. */
@@ -219,7 +231,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
         && !exchange.isComingBack(attempt.replaces)) {
       order(attempt);
     } else {
-      attempts.discardAll(attempt::equals);
+      attempts.discardBegun(attempt::equals);
       if (counted && rerun.remove(attempt.replaces)) {
         countReruns(attempt.task, -1);
       }
@@ -249,7 +261,24 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     exchange.gathered(worker, gather);
   }
 
+  /** A joining peer keeps what it holds, unless that has been dealt again. */
+  void held(WorkerState worker, AttemptProgress map) {
+    if (job.mayWin(map.getAttempt())
+        && job.winners.open(map.getTask())
+        && planner.isPending(map.getTask())) {
+      attempts.lease(map.getAttempt(), map.getTask(), worker, true);
+    } else {
+      worker.retire(map.getAttempt());
+    }
+  }
+
+  /** Other jobs want the slots. */
+  void takeBackLeases() {
+    attempts.takeBackUnlessDone(List.copyOf(planner.leases.all()).reversed());
+  }
+
   void progress(WorkerState worker, AttemptProgress progress, boolean joining) {
+    attempts.begin(progress.getAttempt(), progress.getStageMillis());
     Attempt attempt =
         find(progress.getAttempt(), progress.getTask(), progress.getReplaces(), worker, joining);
     if (attempt != null) {
@@ -264,8 +293,14 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   }
 
   void done(WorkerState worker, AttemptDone report, boolean joining) {
+    TaskTimes times = report.getTimes();
+    attempts.begin(
+        report.getAttempt(),
+        times.getFetchMillis() + times.getRunMillis() + times.getStoreMillis());
+    boolean adoptable =
+        joining || (attempts.mayStillCount(report.getAttempt()) && report.getResult().hasOutput());
     Attempt attempt =
-        find(report.getAttempt(), report.getTask(), report.getReplaces(), worker, joining);
+        find(report.getAttempt(), report.getTask(), report.getReplaces(), worker, adoptable);
     if (attempt == null) {
       return;
     }
@@ -334,12 +369,13 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   /** A departure is nobody's failure: the tasks simply go back to the backlog. */
   void left(WorkerState worker) {
     orders.left(worker);
+    attempts.takeBack(planner.leases.of(worker));
     planner.left(worker);
     for (Attempt attempt : List.copyOf(worker.attempts)) {
       if (attempt.job == job.id() && !attempt.reported) {
         tally.setDepartedAttempts(tally.getDepartedAttempts() + 1);
         attempt.setback = Span.Outcome.DEPARTED;
-        lease.voidWork.departed(attempt);
+        ids.voidWork.departed(attempt);
         attempts.discard(attempt);
       }
     }
@@ -358,8 +394,9 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
         now);
     exchange.review(
         awaitsWokenPcs() || (!context.sessionManager.settled() && now - tickedAt >= PAUSE_MILLIS));
-    attempts.discardAll(each -> each.replaces != 0 && exchange.recovered(each.replaces));
-    attempts.discardAll(each -> each.overtaken(now));
+    attempts.takeBackUnlessDone(planner.surplusLeases());
+    attempts.discardBegun(each -> each.replaces != 0 && exchange.recovered(each.replaces));
+    attempts.discardBegun(each -> each.overtaken(now));
     Set<TaskName> overlong = planner.sizer.overlong(attempts.all());
     if (!overlong.isEmpty()) {
       attempts.discardAll(each -> overlong.contains(each.task));
@@ -394,15 +431,16 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
           JobRecord.newBuilder().setMove(move),
           () -> {
             awaitingLog = false;
+            takeBackLeases();
             exchange.bandMoved();
           });
-    } else if (leased()
+    } else if (mayNumber()
         && (lossAwaitsLog
             || (now - records.appendedAt() > TALLY_MILLIS && tally.getStalledMillis() > 0))) {
       awaitingLog = true;
       records.append(JobRecord.newBuilder(), () -> awaitingLog = false);
     } else {
-      takeLeaseIfDue();
+      takeIdsIfDue();
       records.logOpenAttemptsIfStale();
     }
   }
@@ -411,8 +449,16 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     return awaitsWokenPcs() ? List.of() : exchange.lost(asOf, slackMillis);
   }
 
-  private void takeLeaseIfDue() {
-    JobRecord.Builder record = lease.dueRecord(attempts.all());
+  /** A new leader needn't wait for the peers to do this. */
+  void takeFirstIds() {
+    if (!awaitingLog && !mayNumber()) {
+      takeIdsIfDue();
+    }
+  }
+
+  private void takeIdsIfDue() {
+    JobRecord.Builder record =
+        ids.dueRecord(Stream.concat(attempts.all().stream(), planner.leases.all().stream()));
     if (record == null) {
       return;
     }
@@ -421,16 +467,22 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
         record,
         () -> {
           awaitingLog = false;
-          lease.logged();
+          ids.logged();
           // Those that were adopted while the record was on its way.
           attempts.discardAll(each -> !job.mayWin(each.id));
           roomMade.run();
         });
   }
 
+  /** This leader has no more to do with the job. */
+  void abandon() {
+    job.winners.watch(null);
+    records.close();
+  }
+
   /** The job is over. */
   void close() {
-    job.winners.watch(null);
+    abandon();
     context.eligible.spareAgain(job);
     commit.close();
     exchange.close();
@@ -478,7 +530,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     if (joining && job.mayWin(id)) {
       boolean open = job.winners.open(task);
       if (open || (replaces != 0 && exchange.stillLost(task, replaces))) {
-        lease.voidWork.adopted(id);
+        ids.voidWork.adopted(id);
         records.adopted();
         rerun.add(replaces);
         return attempts.enter(id, task, worker, open ? 0 : replaces, true);
@@ -496,8 +548,12 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     planner.succeeded(attempt, done);
     exchange.succeeded(attempt, done, attempts.all());
     // Nearly every rival is a backup, and those are far quicker to find.
-    discardRivals(attempt, TaskName::equals);
-    discardRivals(attempt, Tasks::overlap);
+    if (planner.claims.contested(attempt.task)) {
+      attempts.discardBegun(other -> other.task.equals(attempt.task));
+    }
+    if (planner.claims.contested(attempt.task)) {
+      attempts.discardAll(other -> Tasks.overlap(other.task, attempt.task));
+    }
     if (attempt.task.hasRange()) {
       tally.setLargestRangeBytes(planner.sizes.bytes(attempt.task.getRange()));
     }
@@ -509,7 +565,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
         () -> {
           Winner winner = job.winners.of(attempt.task);
           if (winner == null || winner.getAttempt() != attempt.id) {
-            lease.voidWork.arose();
+            ids.voidWork.arose();
           }
           settleDispute(done, peer);
           attempts.remove(attempt);
@@ -521,14 +577,9 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
         });
   }
 
-  private void discardRivals(Attempt attempt, BiPredicate<TaskName, TaskName> rivals) {
-    if (planner.claims.contested(attempt.task)) {
-      attempts.discardAll(other -> rivals.test(other.task, attempt.task));
-    }
-  }
-
   private void fail(Attempt attempt, TaskResult result) {
     attempt.setback = Span.Outcome.FAILED;
+    attempts.takeBack(planner.leases.of(attempt.worker));
     stallDetector.failed(result.getFailure().getMessage());
     FailureClassifier.Verdict verdict = planner.failed(attempt, result, attempts.all());
     waste(attempt);
@@ -576,7 +627,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   }
 
   private void waste(Attempt attempt) {
-    lease.voidWork.arose();
+    ids.voidWork.arose();
     if (attempt.setback != Span.Outcome.DROPPED) {
       stallDetector.lostAttempt();
     }

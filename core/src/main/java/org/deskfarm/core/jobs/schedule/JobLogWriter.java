@@ -2,8 +2,10 @@ package org.deskfarm.core.jobs.schedule;
 
 import java.util.function.IntSupplier;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.state.JobHistory;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.Tally;
 
 /** Logs one job's records. Each takes along what has been counted since the one before. */
@@ -14,6 +16,7 @@ final class JobLogWriter {
   final Tally.Builder tally = Tally.newBuilder();
 
   private final long job;
+  private final JobHistory history;
   private final SchedulerContext context;
   private final Runnable changed;
   private final IntSupplier openAttempts;
@@ -22,6 +25,8 @@ final class JobLogWriter {
   /** The earlier leader's attempts that no PC has brought to this one. They count as departed. */
   private int unclaimed;
 
+  private boolean changeDue;
+  private boolean closed;
   private long appendedAt;
   private long appliedAsOf;
 
@@ -29,6 +34,7 @@ final class JobLogWriter {
   JobLogWriter(
       LoggedJob job, SchedulerContext context, IntSupplier openAttempts, Runnable changed) {
     this.job = job.id();
+    history = job.history;
     this.openAttempts = openAttempts;
     this.context = context;
     this.changed = changed;
@@ -87,7 +93,30 @@ final class JobLogWriter {
         _ -> {
           appliedAsOf = now;
           applied.run();
-          changed.run();
+          if (mayWait && history.state() == JobState.RUNNING) {
+            changedSoon();
+          } else {
+            changed.run();
+          }
         });
+  }
+
+  /** Once for all the winners of one entry. */
+  private void changedSoon() {
+    if (!changeDue) {
+      changeDue = true;
+      context.loop.execute(
+          () -> {
+            changeDue = false;
+            if (!closed) {
+              changed.run();
+            }
+          });
+    }
+  }
+
+  /** The job has ended, or this leader is deposed. */
+  void close() {
+    closed = true;
   }
 }

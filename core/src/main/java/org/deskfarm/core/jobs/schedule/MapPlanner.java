@@ -114,6 +114,7 @@ final class MapPlanner {
   /** A map of splits that the peer holds, unless others must go first to keep the trunk busy. */
   @Nullable TaskName local(WorkerState worker, Backlog backlog) {
     ZoneOutlook outlook = outlook(worker, backlog, 0, Reason.OWN_FIRST);
+
     var offers = search.held(worker, outlook, backlog);
     if (crossings.hasRoom(zones.of(worker))) {
       boolean exports = !offers.isEmpty() && offers.firstKey().reason().exports();
@@ -181,11 +182,6 @@ final class MapPlanner {
         (weight
             * sizer.expansion()
             * job.shuffle.share(job.shuffle.bandsOf(map) & ~bands.of(worker)));
-  }
-
-  /** Whether so much is left that peers may be handed maps before they have a slot for them. */
-  boolean plentiful(Backlog backlog) {
-    return plentiful(backlog, backlog.meanWeight());
   }
 
   private boolean plentiful(Backlog backlog, long bytesPerSlot) {

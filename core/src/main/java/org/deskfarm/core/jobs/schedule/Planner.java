@@ -42,7 +42,9 @@ final class Planner {
     LOCAL,
     /** For a slot that found none: anything that would bring the end nearer. */
     ANYWHERE,
-    /** For a busy peer: a short task to queue, so that its slots don't wait for the leader. */
+    /** For a peer that holds a lease, and so never has a free slot: what must go before that. */
+    URGENT,
+    /** For a busy peer: a map to lease, or a short reduce to queue. */
     AHEAD
   }
 
@@ -74,6 +76,7 @@ final class Planner {
 
   final TaskClaims claims;
   final Doubts doubts;
+  final MapLeases leases;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -130,7 +133,8 @@ final class Planner {
               doubts.given(winner.getTask(), winner.getPeer());
             });
     speculator = new Speculator(sizer, this::bytes);
-    quota = new AttemptQuota(job.id(), speculator, this::bytes, this::slackMillis);
+    quota = new AttemptQuota(job.id(), speculator, this::bytes);
+    leases = new MapLeases(job.id(), context);
     merges = new DueMerges(job);
 
     reduces = new ReducePlanner(job, context, homes, merges, sizes, costs, speculator, crossings);
@@ -178,6 +182,7 @@ final class Planner {
   }
 
   void left(WorkerState worker) {
+    leases.left(worker);
     failures.left(worker);
     costs.left(worker);
     speculator.peerLeft();
@@ -198,9 +203,9 @@ final class Planner {
     index.invalidate();
   }
 
-  /** How long the pending maps will take at least. */
+  /** How long the pending and the leased maps will take at least. */
   long slackMillis() {
-    return (long) (1000 * maps.secondsLeft(backlog));
+    return (long) (1000 * maps.secondsLeft(backlog) + leases.millisForAll());
   }
 
   /** From the maps that have yet to start. 0 while there is nothing to go by. */
@@ -246,12 +251,12 @@ final class Planner {
 
   /** About how many tasks have yet to start. */
   int tasksLeft() {
-    return backlog.size() + homes.unclaimed();
+    return backlog.size() + leases.all().size() + homes.unclaimed();
   }
 
   /** Until an attempt has computed, as far as that can be told. */
   double millisLeft(Attempt attempt) {
-    return speculator.millisLeft(attempt, context.now());
+    return speculator.millisLeft(attempt, attempt.asOf(context.now()));
   }
 
   /** Whether a job of higher priority has work for the whole office. */
@@ -267,7 +272,7 @@ final class Planner {
    * A band's reduces may start before the other bands' last maps have ended. With a kept base they
    * start before any has, and fetch it meanwhile.
    */
-  private boolean reducing() {
+  boolean reducing() {
     boolean anyBandMapped = job.kept.hasBase();
     for (int band = 0; job.shuffle.allBands() >> band != 0; band++) {
       anyBandMapped |= job.winners.mapsComplete(band);
@@ -282,16 +287,24 @@ final class Planner {
     } else if (!crew.onDuty(worker)) {
       return search == Search.LOCAL && job.shuffle.laidOut() ? forReserve(worker) : null;
     } else if (!job.shuffle.laidOut()) {
-      return search == Search.AHEAD ? null : sampler.next(worker, backlog, search == Search.LOCAL);
+      return search == Search.AHEAD || search == Search.URGENT
+          ? null
+          : sampler.next(worker, backlog, search == Search.LOCAL);
     }
-    if (search == Search.LOCAL) {
+    if (search == Search.LOCAL || search == Search.URGENT) {
       TaskName urgent = urgent(worker, _ -> true);
       if (urgent == null && crew.trusted(worker.name(), now)) {
         urgent = purity.next(worker);
       }
-      if (urgent != null) {
+      if (urgent != null || search == Search.URGENT) {
         return urgent;
       }
+    }
+    if (search == Search.AHEAD && !reducing()) {
+      return forLease(worker, now);
+    } else if (leases.heldBy(worker)
+        && leases.countOf(worker) + worker.load(now) >= worker.slots()) {
+      return null;
     }
     // Reduces may be waiting for the very maps that are pending or late, so they keep neither out.
     if (search == Search.ANYWHERE && reducing() && crew.trusted(worker.name(), now)) {
@@ -321,6 +334,53 @@ final class Planner {
         : task;
   }
 
+  private @Nullable TaskName forLease(WorkerState worker, long now) {
+    return leases.wantsMore(worker, pendingPerSlot(worker))
+            && crew.trusted(worker.name(), now)
+            && !quota.isBehindWithStoring(worker)
+        ? map(worker, Search.AHEAD, now)
+        : null;
+  }
+
+  /** The weight of the pending maps for each slot of the peer's zone. */
+  private double pendingPerSlot(WorkerState worker) {
+    int own = bands.of(worker);
+    double least = Double.POSITIVE_INFINITY;
+    for (int mask = own == 0 ? bands.all() : own; mask != 0; mask &= mask - 1) {
+      int band = Integer.numberOfTrailingZeros(mask);
+      least = Math.min(least, (double) backlog.pendingWeight(band) / bands.slots(band));
+    }
+    return least;
+  }
+
+  /** Whether nobody has any part of this map. */
+  boolean isPending(TaskName map) {
+    int mask = job.shuffle.bandsOf(map);
+    return !map.hasRange()
+        && map.getSplitsList().stream().allMatch(split -> (backlog.pending(split) & mask) == mask);
+  }
+
+  List<Attempt> surplusLeases() {
+    return leases.surplus(this::pendingPerSlot);
+  }
+
+  /**
+   * Whether a task that was just found for a busy peer goes into its lease. A rebuild begins at
+   * once.
+   */
+  boolean suitsLease(TaskName task) {
+    return !task.hasRange() && !maps.choseToRebuild(task);
+  }
+
+  boolean mapsAreShort() {
+    return speculator.mapsAreShort();
+  }
+
+  /** How many maps such as this one a slot may have under way. */
+  int window(Attempt map) {
+    return quota.window(map);
+  }
+
   private boolean isMapped(int mask) {
     return !job.kept.hasBase() && Tasks.bands(mask).anyMatch(job.winners::mapsComplete);
   }
@@ -331,10 +391,6 @@ final class Planner {
    */
   private boolean holdsJobUp(Attempt late) {
     return !maps.farFromItsEnd() || late.stuck(context.now());
-  }
-
-  int queueDepth() {
-    return quota.queueDepth();
   }
 
   /** Whether this is a passing job, and some of its next tasks' input is on the peer. */
@@ -351,7 +407,7 @@ final class Planner {
             || backups.count() > 0
             || blocklist.anyFailure()
             || purity.anyFailure())
-        && (speculator.mapsAreShort()
+        && (leases.measured(worker)
             || speculator.reducesAreShort()
             || worker.load(context.now()) < worker.slots()
             || prefers(worker));
@@ -402,6 +458,10 @@ final class Planner {
     attempt.crossingBytes = maps.crossingBytes(task, attempt.weight, worker);
     attempt.foreign = !costs.near(worker, task);
     attempt.localBytes = index.bytesOnMachineOf(weighed, worker) * count / weighed.size();
+    if (attempt.leased) {
+      // Or all the maps of its first lease would be as small as its second.
+      sizer.finishedOn(worker.session);
+    }
     crossings.started(attempt);
     rebuildLimit.started(task);
   }
@@ -436,6 +496,7 @@ final class Planner {
       long weight = attempt.weight;
       sizer.mapFinished(attempt.worker.session, weight, output, done.getTimes().getRunMillis());
       output.getRunsList().forEach(sizes::add);
+      leases.finished(attempt, done.getTimes(), window(attempt));
       if (maps.crossingBytes(attempt.task, weight, attempt.worker) > 0) {
         crossings.finished(attempt, done.getTimes());
       } else {
@@ -446,7 +507,9 @@ final class Planner {
     if (claims.retries.isEmpty()) {
       context.eligible.succeeded(job, attempt.worker);
     }
-    sizer.finishedOn(attempt.worker.session);
+    if (!attempt.leased) {
+      sizer.finishedOn(attempt.worker.session);
+    }
     costs.finished(attempt.worker, attempt.task);
     speculator.finished(attempt, done.getTimes());
     progressedAt = context.now();
@@ -504,7 +567,7 @@ final class Planner {
       return;
     }
     maps.review(backlog);
-    crossings.review(attempts);
+    crossings.review(attempts, leases.all());
     reduces.review(attempts);
     rebuildLimit.review(attempts, context.slots(), context.store.storming());
     homes.review(
@@ -565,7 +628,7 @@ final class Planner {
 
   private @Nullable TaskName map(WorkerState worker, Search search, long now) {
     return switch (search) {
-      case LOCAL ->
+      case LOCAL, AHEAD, URGENT ->
           vainLooks.unlessResting(
               worker, backlog.size(), context.slots(), now, () -> maps.local(worker, backlog));
       case ANYWHERE ->
@@ -575,8 +638,6 @@ final class Planner {
                   worker,
                   backlog,
                   Math.max(speculator.maps.meanMillis(), now - progressedAt) / 1000.0);
-      case AHEAD ->
-          speculator.mapsAreShort() && maps.plentiful(backlog) ? maps.local(worker, backlog) : null;
     };
   }
 

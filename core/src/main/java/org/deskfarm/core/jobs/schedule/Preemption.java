@@ -22,7 +22,7 @@ import org.deskfarm.format.wire.Stage;
  */
 final class Preemption {
   /** Starts a task of the job on a peer that is about to have a free slot, if it has one for it. */
-  interface Dealer {
+  interface Starter {
     boolean deal(JobExecution claimant, WorkerState worker);
   }
 
@@ -53,7 +53,7 @@ final class Preemption {
   private final Map<JobExecution, Long> credits = new HashMap<>();
 
   /** {@code runs} are in the order in which they get free slots. */
-  void review(List<JobExecution> runs, long now, long sinceMillis, Dealer dealer) {
+  void review(List<JobExecution> runs, long now, long sinceMillis, Starter dealer) {
     Map<JobExecution, Long> earlier = Map.copyOf(credits);
     credits.clear();
 
@@ -76,7 +76,7 @@ final class Preemption {
 
   /** Returns the credit that is left. */
   private static long claim(
-      JobExecution claimant, long credit, Victims victims, Dealer dealer, long now) {
+      JobExecution claimant, long credit, Victims victims, Starter dealer, long now) {
     int refusals = 0;
     boolean saving = false;
     for (Victim first : nearInputFirst(victims.cheapestFirst(), claimant)) {

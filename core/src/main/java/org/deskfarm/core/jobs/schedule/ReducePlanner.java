@@ -101,6 +101,7 @@ final class ReducePlanner {
           // No other peer can take a range that is queued behind a late reduce.
           case AHEAD ->
               speculator.reducesAreShort() && delayMillis(worker) <= 0 ? homes.own(worker) : null;
+          case URGENT -> null;
         };
     return range == null ? null : Tasks.reduce(range);
   }

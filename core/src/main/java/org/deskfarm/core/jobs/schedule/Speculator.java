@@ -112,7 +112,8 @@ final class Speculator {
         chosen.add(attempt);
         continue;
       }
-      double gain = excused.test(attempt) ? 0 : gainMillis(attempt, all.size(), alone, now);
+      double gain =
+          excused.test(attempt) ? 0 : gainMillis(attempt, all.size(), alone, attempt.asOf(now));
       // A whole band waits for a rerun, so the loss of that attempt would cost the job its age.
       boolean hedged = ending && !attempt.divisible;
       if (attempt.replaces != 0

@@ -49,6 +49,16 @@ final class SplitSearch {
     }
   }
 
+  /**
+   * @param renewBelow 0 if {@code offers} list all of the peer's splits
+   */
+  private record Look(
+      WorkerState worker,
+      ZoneOutlook outlook,
+      long at,
+      NavigableMap<MapOffer, IntList> offers,
+      int renewBelow) {}
+
   private final LoggedJob job;
   private final SchedulerContext context;
   private final SplitIndex index;
@@ -56,6 +66,9 @@ final class SplitSearch {
   private final Map<ZoneOutlook, Found> found = new HashMap<>();
 
   private int cursor;
+
+  /** The maps of one lease share one look through the peer's splits. */
+  private @Nullable Look lastLook;
 
   SplitSearch(LoggedJob job, SchedulerContext context, SplitIndex index, Bands bands) {
     this.job = job;
@@ -66,12 +79,31 @@ final class SplitSearch {
 
   /** Splits may have become pending, or have come into reach. */
   void review() {
+    lastLook = null;
     found.values().removeIf(search -> search.until <= context.now());
   }
 
-  /** Of the splits that a peer holds. */
+  /** Of the splits that a peer holds. The caller removes those that it takes. */
   NavigableMap<MapOffer, IntList> held(WorkerState worker, ZoneOutlook outlook, Backlog backlog) {
-    return sort(index.near(worker, backlog), outlook, backlog);
+    Look look = lastLook;
+    if (look == null
+        || !look.worker.equals(worker)
+        || !look.outlook.equals(outlook)
+        || look.at != context.now()
+        || count(look.offers) < look.renewBelow) {
+      IntList near = index.near(worker, backlog);
+      var offers = sort(near, outlook, backlog);
+      look =
+          new Look(
+              worker,
+              outlook,
+              context.now(),
+              offers,
+              near.size() < MOST_SPLITS ? 0 : count(offers) * 3 / 4);
+      lastLook = look;
+    }
+    look.offers.values().removeIf(IntList::isEmpty);
+    return look.offers;
   }
 
   /** Chooses among any pending splits. The choice must pass over those that were taken since. */
@@ -122,5 +154,13 @@ final class SplitSearch {
       }
     }
     return offers;
+  }
+
+  private static int count(NavigableMap<MapOffer, IntList> offers) {
+    int count = 0;
+    for (IntList splits : offers.values()) {
+      count += splits.size();
+    }
+    return count;
   }
 }

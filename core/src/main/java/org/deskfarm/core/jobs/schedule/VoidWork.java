@@ -1,8 +1,8 @@
 package org.deskfarm.core.jobs.schedule;
 
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
@@ -57,7 +57,7 @@ final class VoidWork {
   }
 
   /** The record to log now, if any. Room that is lacking goes before a sleeper's attempts. */
-  @Nullable LeaseRenewal dueRenewal(Collection<Attempt> attempts) {
+  @Nullable LeaseRenewal dueRenewal(Stream<Attempt> attempts) {
     long now = context.now();
     if ((!any && departed.isEmpty())
         || now - reviewedAt < PRESSED_MILLIS

@@ -1,6 +1,8 @@
 package org.deskfarm.core.quorum.client;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Seating;
@@ -23,6 +25,7 @@ public final class Heirs {
   private final Directory directory;
   private Seating seen = Seating.getDefaultInstance();
   private List<Contact> heirs = List.of();
+  private Set<String> called = Set.of();
   private long callAt = Long.MAX_VALUE;
 
   public Heirs(Loop loop, Directory directory) {
@@ -33,6 +36,11 @@ public final class Heirs {
   /** How many of the first seats, the leader aside, an office of so many peers connects to. */
   public static int count(int peers) {
     return Math.min(MOST, peers / PEERS_PER_HEIR);
+  }
+
+  /** Whether this peer should have a connection to that seat already. */
+  public boolean hasCalled(Contact seat) {
+    return called.contains(seat.getName());
   }
 
   public void tick() {
@@ -54,6 +62,7 @@ public final class Heirs {
     }
     if (loop.now() >= callAt && directory.hasLeader()) {
       callAt = loop.now() + RENEWAL_MILLIS;
+      called = heirs.stream().map(Contact::getName).collect(Collectors.toSet());
       heirs.stream().map(directory.addresses()::current).forEach(directory::ask);
     }
   }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Member;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,22 +31,35 @@ final class AgreedClock {
   private long agreedOrigin;
   private boolean wrong;
 
+  /** The last answer stands while nothing is heard and neither clock moves. Each record asks. */
+  private @Nullable Reading answeredFor;
+
   AgreedClock(Loop loop) {
     this.loop = loop;
     agreedOrigin = loop.wallClock() - loop.now();
   }
 
   void heard(Member member, long clockMillis) {
+    answeredFor = null;
     readings.put(member.getName(), new Reading(clockMillis - loop.now(), loop.now()));
   }
 
   /** Takes the leader's word, as a member that hears no other clock must. */
   void told(long agreedMillis) {
+    answeredFor = null;
     agree(agreedMillis - loop.now());
   }
 
   long now() {
-    long own = loop.wallClock() - loop.now();
+    var own = new Reading(loop.wallClock() - loop.now(), loop.now());
+    if (!own.equals(answeredFor)) {
+      answeredFor = own;
+      takeMedian(own.origin());
+    }
+    return agreedOrigin + loop.now();
+  }
+
+  private void takeMedian(long own) {
     readings.values().removeIf(reading -> loop.now() - reading.heardAt() > FRESH_MILLIS);
     long[] origins =
         LongStream.concat(LongStream.of(own), readings.values().stream().mapToLong(Reading::origin))
@@ -57,7 +71,6 @@ final class AgreedClock {
     long median =
         Math.abs(earlier - agreedOrigin) < Math.abs(later - agreedOrigin) ? earlier : later;
     agree(Math.abs(own - median) <= CLOSE_MILLIS ? own : median);
-    return agreedOrigin + loop.now();
   }
 
   private void agree(long origin) {

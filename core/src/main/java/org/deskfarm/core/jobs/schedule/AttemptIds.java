@@ -1,6 +1,6 @@
 package org.deskfarm.core.jobs.schedule;
 
-import java.util.Collection;
+import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.state.LoggedJob;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The lease under which this leader numbers a job's attempts, and so the objects that they write.
  * It is renewed when it runs out, or to free {@link VoidWork}.
  */
-final class AttemptLease {
+final class AttemptIds {
   final VoidWork voidWork;
 
   private final LoggedJob job;
@@ -21,7 +21,7 @@ final class AttemptLease {
   private long nextAttempt;
   private boolean renewing;
 
-  AttemptLease(LoggedJob job, SchedulerContext context) {
+  AttemptIds(LoggedJob job, SchedulerContext context) {
     this.job = job;
     this.context = context;
     voidWork = new VoidWork(context, job.leaseOf(context.mark) == 0);
@@ -44,7 +44,7 @@ final class AttemptLease {
   }
 
   /** The record to log now, if any. No attempt is numbered until it has been {@link #logged}. */
-  JobRecord.@Nullable Builder dueRecord(Collection<Attempt> attempts) {
+  JobRecord.@Nullable Builder dueRecord(Stream<Attempt> attempts) {
     var record = JobRecord.newBuilder();
     if (hasRoom()) {
       LeaseRenewal renewal = voidWork.dueRenewal(attempts);

@@ -1,0 +1,114 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Peers hold seconds of maps. The five promises are checked throughout, as in any scene. */
+class LeasesTest {
+  private static final int PCS = 6;
+  private static final int CHUNKS = 24;
+  private static final int MAPS = 240;
+  private static final long MAP_MILLIS = 500;
+
+  @EverySeed
+  void aNewLeaderTakesTheLeasesOverAndDealsNoneOfThemAgain(long seed) {
+    var scene = scene(seed);
+    long job = startMaps(scene);
+    Pc leader = scene.office.leader();
+
+    leader.crash();
+    scene.awaitCommit(job);
+
+    assertThat(mapsBySplit(scene).values())
+        .filteredOn(maps -> maps.stream().filter(map -> !map.pc.equals(leader)).count() > 1)
+        .as("only the last maps get backups")
+        .hasSizeLessThan(PCS);
+  }
+
+  @EverySeed
+  void twoPeersMayHoldOneLease(long seed) {
+    var scene = scene(seed);
+    long job = startMaps(scene);
+    Pc sleeper = follower(scene);
+
+    // Its splits are leased to others by the time it wakes, and it goes on with them.
+    Runnable wake = sleeper.sleep(true);
+    scene.awaitWinners(job, false, MAPS * 9 / 10);
+    wake.run();
+    scene.awaitCommit(job);
+
+    assertThat(mapsBySplit(scene).values()).anyMatch(maps -> maps.size() > 1);
+  }
+
+  @EverySeed
+  void aDeposedLeaderMayGoOnLeasing(long seed) {
+    var scene = scene(seed);
+    long job = startMaps(scene);
+    Pc deposed = scene.office.leader();
+
+    Runnable wake = deposed.sleep(true);
+    scene.awaitWinners(job, false, MAPS / 2);
+    wake.run();
+
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isZero();
+  }
+
+  @EverySeed
+  void aPeerThatSlowsDownLosesWhatItHasNotBegun(long seed) {
+    var scene = scene(seed);
+    long job = startMaps(scene);
+    Pc slow = follower(scene);
+    long since = scene.office.now();
+
+    slow.slowness = 100;
+    scene.awaitCommit(job);
+
+    // Its lease was about ten maps.
+    assertThat(scene.office.attempts)
+        .filteredOn(map -> map.pc.equals(slow) && map.startedAt > since)
+        .hasSizeLessThan(5);
+  }
+
+  @EverySeed
+  void aJobOfHigherPriorityDoesNotWaitForThem(long seed) {
+    var scene = scene(seed);
+    long job = startMaps(scene);
+
+    long urgent = scene.submit(scene.generator(20_000, PCS).setPriority(1));
+    scene.office.await(
+        "it has every slot",
+        10_000,
+        () -> scene.running().filter(each -> each.task.getJob() == urgent).count() >= PCS);
+    scene.office.runFor(2_000);
+    int mapped = scene.winners(job, false).size();
+    scene.office.runFor(5_000);
+
+    assertThat(scene.winners(job, false)).hasSize(mapped);
+    scene.awaitCommit(urgent);
+    scene.awaitCommit(job);
+  }
+
+  private static Scene scene(long seed) {
+    return new Scene(seed, new Office.Plan(PCS, 1, 1, 0), CHUNKS);
+  }
+
+  private static long startMaps(Scene scene) {
+    long job = scene.submit(scene.job(Code.Kind.STEADY, MAP_MILLIS, 2).setMaps(MAPS));
+    scene.awaitWinners(job, false, MAPS / 8);
+    return job;
+  }
+
+  private static Pc follower(Scene scene) {
+    Pc leader = scene.office.leader();
+    return scene.office.pcs.stream().filter(pc -> !pc.equals(leader)).findFirst().orElseThrow();
+  }
+
+  private static Map<Integer, List<ModelAttempt>> mapsBySplit(Scene scene) {
+    return scene.office.attempts.stream()
+        .filter(each -> !each.name.hasRange() && !each.name.getSample())
+        .collect(Collectors.groupingBy(each -> each.name.getSplits(0)));
+  }
+}
