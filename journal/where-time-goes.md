@@ -1,0 +1,54 @@
+# Showing where a job's time goes
+
+0.5.0's `job explain` had sums of the winners' fetch, run and store times, and rules on top of them. Users found the rules false. A PC that was 1.6 times slower gave "No time was lost", and one 6 times slower gave "Skew". A key with 90% of the rows was missed. A join on an idle cluster "lost 12.5 s while other jobs had the slots".
+None of that could be mended by a better rule, since the sums don't hold the answer: they have no PCs, no idle time and no CPU time. To find that the leader was the limit on 4,000 peers took a patched build and a meter on each machine.
+
+## Who measures, and what is logged
+
+| Option | Why not, or why |
+|---|---|
+| The leader times attempts' stages | It sees labels, a heartbeat late. "Computing" would hold sleep, disk and a crowded machine alike. With leases it doesn't even see a map begin |
+| Each winner's record carries its times, and the seats add them up | Exact across a failover, but some 30 bytes for each of a million maps, a row for each PC in every snapshot, and nothing from a slow PC whose only task loses to a backup |
+| **Each PC keeps running sums for each phase. The leader keeps the latest from each, and logs only the table** | Chosen. A session starts from the whole truth, so a new leader has all the sums again. Nothing grows with the maps |
+
+A PC sends its sums with its first task, when it runs out of tasks, and otherwise every tenth of the time so far, from 1 s to 30 s. They ride on reports that go anyway. The table is a few hundred bytes. It rides on the commit, on the first record after the last map, and on any record 2 s after the last table, or 1 ms for each row if that is longer.
+
+The price: a PC that left before a change of leader is missing from a phase that wasn't over. The killed leader's own PC is one.
+
+## What is divided
+
+The unit is a slot's time, and not the machine's cores. `/proc/stat` would count the owner's programs, other jobs and, on a test bed, ten other peers. A slot belongs to one job at a time, so each moment has one use, and the shares add up without scaling. `SlotMeterTest` and `TimeTableTest` check that on a PC and across churn.
+
+| Measured | How |
+|---|---|
+| CPU time | The worker's, with its scripts', shared among the tasks that run in it. A task's own thread would miss scripts, DuckDB and the compilers |
+| The rest of a task's time | The worker already looked at its threads' states five times a second. Those looks divide it into disk, sleep and waiting for a core. Short tasks get few looks, but without bias |
+| Free slots beside a transfer | Stopwatches round the PC's syncs and its questions to the leader; then whether bytes moved in the last half second |
+| Free slots with nothing to do | The leader's fault if a first try comes next. If a backup or a rerun comes, no leader could have given it sooner, so the order says which it is |
+
+Two things are estimates. A PC that finishes after the 90% has its sums cut in proportion. And a store that waits for another PC's disk shows as sending or as `other_pcs`, since only the PC's own syncs are timed.
+
+## Slower, or more work
+
+Both give a long task. A slower PC is slow at all its tasks, so its pace for each record is compared with the median PC's. It takes the lesser of two ratios: the mean, which a dear task sways, and the lower quartile, which small tasks' fixed cost sways.
+A PC with one task counts as slower only if that task was kept from the cores. So an old CPU with a single task is called `more_work`.
+
+| Wrong at first | Seen | Now |
+|---|---|---|
+| A PC's pace was its median task's | A PC with two held tasks of three was "3.8 times slower" | The lower quartile |
+| The time between the first and the latest account, by the leader's clock, less what they covered, was absence | 2 ms of absence in a calm job. A frozen leader would have made it seconds | Within a session the PC's clock counts, set by its quickest message |
+| A lone task's slowness was its wait for a core over its CPU time | A script that slept for 3 s was "slower" by its cold start | Over its whole time |
+| A waiting PC was explained by its largest share | "It lost most time in tasks that slept", where all slept alike | By its largest excess over the mean PC |
+
+## The join
+
+That finding didn't come from the sums. The forecast counted the slots that other jobs held, and a query's stages are jobs. It now counts by query. It stays beside the table, because only the leader knows whether a job wanted the slots that others had.
+The estimate of what absent PCs cost stays too, with its known bug: a PC that never came has no account.
+
+## A query's progress
+
+It was the stages done over the stages known, and each new stage raised the divisor. The number of stages isn't known in advance, since the cut depends on sizes. With *d* stages' worth done, it is now *d* / (*d* + 1), and the answer's stage takes what is left in a straight line. The leader also keeps the highest figure, for work that is done again. A new leader may start a little lower.
+
+## Tonight's quota
+
+The dashboard can't know tonight's job. It takes the largest of the user's last day of jobs, output and shuffle together, since both count until the commit. With no such job it could have assumed the input's size, but that would keep an office with 60 TB of history amber for no reason. So it only warns below a twentieth of the quota.
