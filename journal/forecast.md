@@ -6,8 +6,8 @@ The aim is an error within 25% once a quarter of the time has passed. [The last 
 ## The model
 
 Each phase has a cost in slot time, from finished tasks, from running ones whose progress keeps rising, and from the job's last run, which fades out as the first 15% of the
-phase is seen. What is left is dealt to the job's slots in whole tasks, so a last wave of one task counts in full. After two waves the recent pace of winners counts too, since it
-leaves out cold workers and takes in time lost to the network. Ranges weigh by their size, and kept runs not at all. Before any reduce has run, a first run goes by a price for each shuffled record.
+phase is seen. What is left is dealt to the job's slots in whole tasks, so a last wave of one task counts in full. The recent pace counts more and more over the first two waves, since it
+leaves out cold workers and takes in time lost to disks and links. [It goes by bytes](#stores-that-queue). Ranges weigh by their size, and kept runs not at all. Before any reduce has run, a first run goes by a price for each shuffled record and byte.
 
 ## What changed
 
@@ -36,13 +36,57 @@ One run of the risk job, with the benchmark's reader on the peers' one core, gav
 First runs in a storm were out by -30, +2 and -12% (uneven tasks); -57, -34 and 0% (one wave); nothing, -49 and +10% (a silent wave); and +5, +15 and +30% (word count).
 All of these runs came before one last change: a test showed that the rest of a step was still taken for a whole one after a failover.
 
+## Stores that queue
+
+On the Load bed one job was forecast to have 39 s left, then 2 min 33 s, then 1 min 3 s. `sim --full-size` with that bed's prices does the same, and with disks of 40 MB/s it does worse. A trace of the latter showed why:
+
+| Seconds into the maps | Won | Computed | Won, or sent by tasks that store | The maps were forecast to need | They needed |
+|---|---|---|---|---|---|
+| 5 | 1% | 7% | 4% | 32 s | 89 s |
+| 19 | 10% | 75% | 19% | 176 s | 75 s |
+| 38 | 16% | 81% | 40% | 194 s | 56 s |
+| 57 | 16% | 81% | 62% | 362 s | 37 s |
+| 72 | 33% | 90% | 77% | 110 s | 22 s |
+
+Computing races ahead. Stores share the disks and so end together, and for half a minute nothing wins. The forecast went by computing for two waves and then switched to winners, and both were wrong. Only the bytes rise in a straight line.
+
+The inputs of seven modelled jobs were recorded and replayed through each candidate. The figure is the mean error in the time left in the maps, from a tenth of the phase to nine tenths, and the best of each kind is shown.
+
+| What the pace is a pace of | Mean error | Worst single reading |
+|---|---|---|
+| Winners, as before | 99% | 900% |
+| Computing | 37% | 268% |
+| Bytes stored | 22% | 635%, where computing is the limit and long maps store nothing for a while |
+| Half of each | 23% | 115% |
+| Both, weighed by the tasks that store and compute just now | 21% | 138% |
+| **Both, weighed as in the finished tasks' time** | **20%** | **104%** |
+
+The later half of the phase was a better window than three quarters (22%) or all of it. Counting the window's tasks by bytes instead of winners gained 3 points. The job's progress goes by the same blend, so it no longer shows 80% while most of the output is unwritten.
+
+A first run's reduces were priced by the record alone. They now also cost 10 ns a shuffled byte, which is what the real Load bed's took. The model's runs count no records, so this flatters the table below more than it will help a real job.
+
+Whole first runs, with both changes: the mean and worst error in the time left, and the range of the forecast end. The first seven are the jobs that the choice was made on. The last was played only afterwards.
+
+| `sim --full-size --office calm` with | Took | Before | After |
+|---|---|---|---|
+| The Load bed's options, from `bench/predict` | 62 s | 52%, 151%; 43 to 139 s | 17%, 43%; 48 to 61 s |
+| The same, `--disk-speed 40MB --read-speed 1GB` | 109 s | 204%, 606%; 83 to 578 s | 17%, 38%; 79 to 108 s |
+| A fifth of the Fleet | 32 s | 43%, 100%; 25 to 31 s | 14%, 50%; 28 to 35 s |
+| `--peers 60 --data 900GB --trunk-gbit 1` | 131 s | 44%, 128%; 100 to 270 s | 15%, 31%; 106 to 133 s |
+| `--peers 80 --data 500GB --trunk-gbit 0.4` | 61 s | 49%, 171%; 46 to 148 s | 19%, 38%; 52 to 59 s |
+| `--peers 30 --data 200GB --cpu-per-gb 40` | 135 s | 47%, 100%; 70 to 137 s | **41%**, 73%; 92 to 129 s |
+| `--peers 24 --cores 4 --data 300GB --port-gbit 0.3` | 161 s | 129%, 431%; 114 to 622 s | **54%**, 65%; 96 to 155 s |
+| `--peers 60 --data 600GB --office same --exodus mid` | 96 s | 50%, 305%; 64 to 340 s | **31%**, 80%; 70 to 95 s |
+
+The forecast no longer swings, but it is now too hopeful throughout. With dear computing that is the reduces' price. With narrow ports the cause was not traced. The real Load bed has not been run again.
+
 ## Misses
 
 - A first run of one wave of silent tasks has no forecast, and stays at 0%. A guess from the time so far would look like knowledge. It is still late once that time alone says so.
 - A first run can't know how slow its reducer is until one runs.
 - Near the end, a second is a large share of what is left.
 - It expects no departures, and takes slots to be independent. Where ten share a core, the last tasks speed up, and it is far too gloomy.
-- The Night's runs count no records, so a first run there has no forecast for its reduces. The next night at full size, which took 125 s, was forecast at 30, 60 and 90 s to end at 167, 107 and 136.
+- The next night at full size, which took 125 s, was forecast at 30, 60 and 90 s to end at 167, 107 and 136.
 - Nothing was measured on real machines, or on a quiet one.
 
 ## In detail

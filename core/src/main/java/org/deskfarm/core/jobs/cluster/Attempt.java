@@ -80,6 +80,9 @@ public final class Attempt {
 
   private long movedBytes;
 
+  /** Of those, its input. */
+  private long fetchedBytes;
+
   private boolean heardOf;
 
   public Attempt(
@@ -124,6 +127,7 @@ public final class Attempt {
     stage = progress.getStage();
     fraction = progress.getFraction();
     movedBytes = progress.getMovedBytes();
+    fetchedBytes = stage == Stage.STORING ? fetchedBytes : movedBytes;
     crossingBytes = stage == Stage.STORING ? progress.getCrossingBytes() : crossingBytes;
   }
 
@@ -168,6 +172,11 @@ public final class Attempt {
   /** Whether it has so many splits that it takes many seconds to fetch, to map and to store. */
   public boolean isLargeMap() {
     return weight >= LARGE_MAP_BYTES && task.getSplitsCount() > 1;
+  }
+
+  /** How much of its output is on its way; too much if its fetching fell between two reports. */
+  public long sentBytes() {
+    return Math.max(0, movedBytes - fetchedBytes);
   }
 
   /** How much of its computing is done, from 0 to 1. */

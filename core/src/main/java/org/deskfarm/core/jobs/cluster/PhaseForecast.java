@@ -34,12 +34,14 @@ public final class PhaseForecast {
   /**
    * What is known of the phase now.
    *
+   * @param sentShare what tasks that have yet to win have sent of the phase's output
    * @param grain the share of the smallest task that it can be cut into
    * @param priorCost from an earlier run or a usual price; 0 if there is none
    * @param storeMillis what its last task takes after computing
    */
   public record State(
       double doneShare,
+      double sentShare,
       double doneMillis,
       int doneTasks,
       List<Running> running,
@@ -67,7 +69,17 @@ public final class PhaseForecast {
     static final Pace UNKNOWN = new Pace(0, 0);
   }
 
-  private record Sample(long time, double slotMillis, double done, int tasks) {}
+  private record Sample(long time, double slotMillis, double computed, double stored) {
+    /**
+     * Computing and storing weigh as they do in a task's time. Winners alone would come late and in
+     * bursts, since tasks that store side by side end together.
+     */
+    double done(State state) {
+      double storeMillis = state.storeMillis * state.doneTasks;
+      double storing = storeMillis / Math.max(1, storeMillis + state.doneMillis);
+      return Math.min(1, storing * stored + (1 - storing) * computed);
+    }
+  }
 
   /** The prior counts for less and less until this share of the phase has been seen. */
   private static final double PRIOR_SHARE = 0.15;
@@ -84,7 +96,7 @@ public final class PhaseForecast {
   /** A straggler in mid-phase gets a backup, and so ends within this many times a usual task. */
   private static final int BACKED_UP = 2;
 
-  /** After so many tasks for each slot, the phase's recent pace is the best guide. */
+  /** By so many tasks for each slot, the phase's recent pace has become the best guide. */
   private static final int STEADY_WAVES = 2;
 
   /** The pace of a few uneven tasks is mostly chance. That of this many counts for half. */
@@ -117,11 +129,13 @@ public final class PhaseForecast {
                         backedUp ? BACKED_UP * each.share * cost : Double.MAX_VALUE))
             .toArray();
     double dealt = makespan(busy, slots, state.pendingTasks(), state.grain * pendingCost);
-    Pace pace = pace(state, slots, now);
+    slotMillis += samples.isEmpty() ? 0 : (double) slots * (now - samples.getLast().time);
+    var latest = new Sample(now, slotMillis, done, state.doneShare + state.sentShare);
+    Pace pace = pace(state, latest, slots);
     // Once the slots run short of tasks, the longest one sets the time.
     double paced = Math.max(pace.millis, Arrays.stream(busy).max().orElse(0));
     double millis = pace.trust * paced + (1 - pace.trust) * (dealt + state.storeMillis);
-    return new Estimate(millis, pendingCost, Math.min(1, done), known && !tooEarly(state));
+    return new Estimate(millis, pendingCost, latest.done(state), known && !tooEarly(state));
   }
 
   /** The quickest attempts show their pace first, and say little about the others. */
@@ -207,30 +221,28 @@ public final class PhaseForecast {
   }
 
   /**
-   * How long the tasks that have yet to win take at the pace of the later half of the phase so far.
-   * That leaves out cold workers, and takes in the waits for disks, links and the leader.
+   * How long the rest takes at the pace of the later half of the phase so far. That leaves out cold
+   * workers, and takes in the waits for disks, links and the leader.
    */
-  private Pace pace(State state, int slots, long now) {
+  private Pace pace(State state, Sample latest, int slots) {
     if (state.doneTasks == 0 && state.running.isEmpty()) {
       return Pace.UNKNOWN;
     }
-    if (samples.isEmpty()) {
-      begunAt = now;
-    } else {
-      slotMillis += (double) slots * (now - samples.getLast().time);
-    }
-    samples.addLast(new Sample(now, slotMillis, state.doneShare, state.doneTasks));
-    long window = Math.min((now - begunAt) / 2, LONGEST_WINDOW_MILLIS);
-    while (samples.getFirst().time < now - window) {
+    begunAt = samples.isEmpty() ? latest.time : begunAt;
+    samples.addLast(latest);
+    long window = Math.min((latest.time - begunAt) / 2, LONGEST_WINDOW_MILLIS);
+    while (samples.getFirst().time < latest.time - window) {
       samples.removeFirst();
     }
     Sample first = samples.getFirst();
-    if (state.doneTasks < (long) STEADY_WAVES * slots || state.doneShare <= first.done) {
+    double gained = latest.done(state) - first.done(state);
+    if (state.doneShare <= 0 || gained <= 0) {
       return Pace.UNKNOWN;
     }
-    int tasks = Math.max(0, state.doneTasks - first.tasks);
-    double cost = (slotMillis - first.slotMillis) / (state.doneShare - first.done);
+    double tasks = gained * state.doneTasks / state.doneShare;
+    double steady = Math.min(1, (double) state.doneTasks / STEADY_WAVES / slots);
+    double cost = (latest.slotMillis - first.slotMillis) / gained;
     return new Pace(
-        cost * (1 - state.doneShare) / slots, (double) tasks / (tasks + TASKS_FOR_PACE));
+        cost * (1 - latest.done(state)) / slots, steady * tasks / (tasks + TASKS_FOR_PACE));
   }
 }

@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.schedule;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,7 @@ final class JobForecast {
   // Until a reduce has run, unless the job has run before.
   private static final double JAVA_MILLIS_PER_RECORD = 0.0001;
   private static final double SCRIPT_MILLIS_PER_RECORD = 0.0004;
+  private static final double MILLIS_PER_BYTE = 0.000_01;
   private static final double MILLIS_PER_REDUCE = 50;
   private static final double STORE_MILLIS = 150;
 
@@ -88,22 +90,26 @@ final class JobForecast {
     reduceWeight = (double) Math.max(1, Arrays.stream(weights).sum());
     Map<TaskName, Running> byMap = new LinkedHashMap<>();
     Map<TaskName, Running> byReduce = new LinkedHashMap<>();
+    List<Attempt> storing = new ArrayList<>();
     for (Attempt attempt : attempts) {
       TaskName task = attempt.task;
       if (attempt.replaces == 0 && !task.getSample()) {
+        if (attempt.stage == Stage.STORING || attempt.reported) {
+          storing.add(attempt);
+        }
         (task.hasRange() ? byReduce : byMap).merge(task, running(attempt, now), Running::sooner);
       }
     }
     List<Running> runningMaps = List.copyOf(byMap.values());
     List<Running> runningReduces = List.copyOf(byReduce.values());
-    State mapping = mapState(status, runningMaps);
+    State mapping = mapState(status, runningMaps, storing);
     Estimate map = maps.update(mapping, slots, now);
     millis = job.winners.mapsComplete() ? 0 : map.millis();
     known = map.known();
     pendingTasks = mapping.pendingTasks();
     double done = map.done();
     if (job.spec.getReducers() > 0) {
-      State reducing = reduceState(status, runningReduces, weights, map.cost());
+      State reducing = reduceState(status, runningReduces, storing, weights, map.cost());
       Estimate reduce = reduces.update(reducing, slots, now);
       double mapTime = map.cost() / Math.min(slots, 1 / mapping.grain());
       double reduceTime = reduce.cost() / Math.min(slots, 1 / reducing.grain());
@@ -120,13 +126,20 @@ final class JobForecast {
     madeAt = now;
   }
 
-  private State mapState(JobStatus status, List<Running> running) {
+  private State mapState(JobStatus status, List<Running> running, List<Attempt> storing) {
     int splits = Math.max(1, job.splits.count());
     int asked = job.spec.getMaps();
     double mapped =
         bySize() ? (double) status.getMappedBytes() / status.getInputBytes() : job.winners.mapped();
+    double done = Math.max(0, 1 - (1 - mapped) / fresh);
+    JobFigures figures = status.getFigures();
+    double output =
+        job.spec.getReducers() > 0
+            ? fresh * figures.getShuffleBytes() / mapped
+            : figures.getOutputBytes() / done;
     return new State(
-        Math.max(0, 1 - (1 - mapped) / fresh),
+        done,
+        sentShare(storing, false, output),
         (double) status.getFigures().getMapTimes().getRunMillis(),
         status.getMapsDone(),
         running,
@@ -136,7 +149,11 @@ final class JobForecast {
   }
 
   private State reduceState(
-      JobStatus status, List<Running> running, long[] weights, double mapCost) {
+      JobStatus status,
+      List<Running> running,
+      List<Attempt> storing,
+      long[] weights,
+      double mapCost) {
     int ranges = ranges();
     double prior = lastRun.getFigures().getReduceTimes().getRunMillis() * growth();
     if (prior == 0) {
@@ -145,7 +162,8 @@ final class JobForecast {
       // A usual price is a poor guide, so it gives way to the first sign of the real one.
       boolean seen =
           status.getRangesDone() > 0 || running.stream().anyMatch(r -> r.fraction() > FIRST_SIGN);
-      double usual = price * shuffledRecords(status);
+      double bytes = status.getFigures().getShuffleBytes() / Math.max(1e-9, job.winners.mapped());
+      double usual = bytes * (MILLIS_PER_BYTE + price * recordsPerByte());
       // Slow maps may mean slow PCs, or only a slow mapper, so they count for half.
       double byMaps = Math.max(usual, USUAL_REDUCES_OVER_MAPS * mapCost);
       prior = seen ? 0 : Math.sqrt(usual * byMaps) + MILLIS_PER_REDUCE * ranges;
@@ -153,6 +171,7 @@ final class JobForecast {
     long won = job.winners.reduces().stream().mapToLong(r -> weights[r.getTask().getRange()]).sum();
     return new State(
         won / reduceWeight,
+        sentShare(storing, true, status.getFigures().getOutputBytes() * reduceWeight / won),
         (double) status.getFigures().getReduceTimes().getRunMillis(),
         status.getRangesDone(),
         running,
@@ -161,8 +180,19 @@ final class JobForecast {
         storeMillis(status.getFigures().getReduceTimes(), status.getRangesDone()));
   }
 
-  /** How many there will be once all maps are done. */
-  private double shuffledRecords(JobStatus status) {
+  /** {@code outputBytes} is all that the phase will store, and no number until a task has won. */
+  private double sentShare(List<Attempt> storing, boolean reduces, double outputBytes) {
+    Map<TaskName, Double> byTask = new LinkedHashMap<>();
+    for (Attempt attempt : storing) {
+      if (attempt.task.hasRange() == reduces && outputBytes > 0) {
+        double sent = attempt.reported ? 1 : attempt.sentBytes() / outputBytes;
+        byTask.merge(attempt.task, Math.min(share(attempt), sent), Math::max);
+      }
+    }
+    return byTask.values().stream().mapToDouble(Double::doubleValue).sum();
+  }
+
+  private double recordsPerByte() {
     List<MapOutput> runs =
         job.winners.maps().stream()
             .limit(SAMPLED_MAPS)
@@ -170,9 +200,7 @@ final class JobForecast {
             .toList();
     double records = (double) runs.stream().mapToLong(MapOutput::getRecords).sum();
     double bytes = (double) runs.stream().mapToLong(run -> run.getObject().getSize()).sum();
-    return bytes == 0
-        ? 0
-        : records / bytes * status.getFigures().getShuffleBytes() / job.winners.mapped();
+    return bytes == 0 ? 0 : records / bytes;
   }
 
   private Running running(Attempt attempt, long now) {

@@ -45,7 +45,7 @@ class PhaseForecastTest {
         second -> {
           int won = 10 * second;
           var storing = Collections.nCopies(1_000 - won, new Running(0.001, 0, 0, true));
-          var state = new State(won / 1_000.0, won * 10, won, storing, 0.001, 0, 100);
+          var state = new State(won / 1_000.0, 0, won * 10, won, storing, 0.001, 0, 100);
           return phase.update(state, 10, 1_000L * second);
         };
     for (int second = 0; second < 70; second++) {
@@ -55,11 +55,25 @@ class PhaseForecastTest {
     assertThat(after.apply(70).millis()).isCloseTo(30_000, withinPercentage(15));
   }
 
+  @Test
+  void whileStoresShareADiskAndNoneEndsTheirBytesSetThePace() {
+    var phase = new PhaseForecast();
+    // A fifth has won. The disks take a hundredth of the output each second, from all the rest.
+    var storing = Collections.nCopies(800, new Running(0.001, 0, 0, true));
+    for (int second = 0; second < 70; second++) {
+      var state = new State(0.2, second / 100.0, 20_000, 200, storing, 0.001, 0, 5_000);
+      Estimate estimate = phase.update(state, 10, 1_000L * second);
+      if (second >= 40) {
+        assertThat(estimate.millis()).isCloseTo(1_000.0 * (80 - second), withinPercentage(20));
+      }
+    }
+  }
+
   /** Eight tasks of 90 s on four slots, after 30 s. */
   private static Estimate twoWaves(double expectedMillis, double priorCost) {
     List<Running> running =
         Collections.nCopies(4, new Running(1 / 8.0, 30_000, expectedMillis, false));
     return new PhaseForecast()
-        .update(new State(0, 0, 0, running, 1 / 8.0, priorCost, 0), 4, 30_000);
+        .update(new State(0, 0, 0, 0, running, 1 / 8.0, priorCost, 0), 4, 30_000);
   }
 }
