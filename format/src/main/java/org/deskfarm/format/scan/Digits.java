@@ -24,10 +24,13 @@ public final class Digits {
 
   private static final long DASHES = 0xff0000ff00000000L;
 
-  /** By a number's length, which bytes of the word that ends where it does are its own. */
-  private static final long[] LAST_WORD = new long[MOST + 1];
+  /** A power of two, so that no look-up needs a check. */
+  private static final int LENGTHS = 2 * MOST;
 
-  private static final long[] WORD_BEFORE = new long[MOST + 1];
+  /** By a number's length, which bytes of the word that ends where it does are its own. */
+  private static final long[] LAST_WORD = new long[LENGTHS];
+
+  private static final long[] WORD_BEFORE = new long[LENGTHS];
 
   static {
     for (int digits = 1; digits <= MOST; digits++) {
@@ -45,8 +48,8 @@ public final class Digits {
     if (digits < 1 || digits > MOST) {
       return NOT_PLAIN;
     }
-    long last = (Words.at(bytes, end - Long.BYTES) ^ ZEROS) & LAST_WORD[digits];
-    long before = (Words.at(bytes, end - MOST) ^ ZEROS) & WORD_BEFORE[digits];
+    long last = lastWord(bytes, end, digits);
+    long before = wordBefore(bytes, end, digits);
     if ((((last + ABOVE_NINE) | last | (before + ABOVE_NINE) | before) & HIGH_BITS) != 0) {
       return NOT_PLAIN;
     }
@@ -54,16 +57,53 @@ public final class Digits {
     return (value ^ -minus) + minus;
   }
 
-  /** As {@link #number}, and quicker where neighbouring numbers are all short or all long. */
-  public static long numberInColumn(byte[] bytes, int start, int end) {
-    int length = end - start;
-    if (length >= 1 && length <= Long.BYTES) {
-      long digits = (Words.at(bytes, end - Long.BYTES) ^ ZEROS) & (-1L << (-Byte.SIZE * length));
-      if ((((digits + ABOVE_NINE) | digits) & HIGH_BITS) == 0) {
-        return join(digits);
-      }
+  /** A byte for each of the last eight of so many digits, of 0 to 9 if that is what they are. */
+  public static long lastWord(byte[] bytes, int end, int digits) {
+    return (Words.at(bytes, end - Long.BYTES) ^ ZEROS) & LAST_WORD[digits & (LENGTHS - 1)];
+  }
+
+  /** The same for the eight before those. */
+  public static long wordBefore(byte[] bytes, int end, int digits) {
+    return (Words.at(bytes, end - MOST) ^ ZEROS) & WORD_BEFORE[digits & (LENGTHS - 1)];
+  }
+
+  /** Turns each such word into its number, in vector code. False unless all were digits. */
+  public static boolean joinAll(long[] words, int count) {
+    long all = 0;
+    for (int i = 0; i < count; i++) {
+      all |= (words[i] + ABOVE_NINE) | words[i];
+      words[i] = joinPairs(words[i]);
     }
-    return number(bytes, start, end);
+    for (int i = 0; i < count; i++) {
+      words[i] = joinRest(words[i]);
+    }
+    return (all & HIGH_BITS) == 0;
+  }
+
+  /**
+   * Turns the first eight bytes of each date into what {@link #date} gives, with the help of its
+   * last eight. False unless all are plain.
+   */
+  public static boolean joinDates(long[] fronts, long[] backs, int count) {
+    long wrong = 0;
+    for (int i = 0; i < count; i++) {
+      long front = fronts[i] ^ DATE_TEMPLATE;
+      wrong |= front & DASHES;
+      long day = (backs[i] ^ ZEROS) & 0xffff000000000000L;
+      fronts[i] = (front & 0xffffffffL) | (front >>> Byte.SIZE & 0xffff00000000L) | day;
+    }
+    long all = 0;
+    for (int i = 0; i < count; i++) {
+      all |= (fronts[i] + ABOVE_NINE) | fronts[i];
+      fronts[i] = joinPairs(fronts[i]);
+    }
+    long pairs = 0;
+    for (int i = 0; i < count; i++) {
+      long each = fronts[i];
+      pairs |= each;
+      fronts[i] = date(100 * (each & 0xff) + (each >>> 16 & 0xff), each >>> 32 & 0xff, each >>> 48);
+    }
+    return (wrong | (all & HIGH_BITS) | (pairs >>> 32 & 0xf0) | pairs >>> 53) == 0;
   }
 
   /** 1 for a minus sign, and otherwise 0. */
@@ -174,7 +214,14 @@ public final class Digits {
 
   /** Joins neighbouring digits into pairs, then fours, then the whole. */
   private static long join(long digits) {
-    long pairs = ((digits * (1 + (10 << 8))) >>> 8) & 0x00ff00ff00ff00ffL;
+    return joinRest(joinPairs(digits));
+  }
+
+  private static long joinPairs(long digits) {
+    return ((digits * (1 + (10 << 8))) >>> 8) & 0x00ff00ff00ff00ffL;
+  }
+
+  private static long joinRest(long pairs) {
     long fours = ((pairs * (1 + (100 << 16))) >>> 16) & 0x0000ffff0000ffffL;
     return (fours * (1 + (10_000L << 32))) >>> 32;
   }

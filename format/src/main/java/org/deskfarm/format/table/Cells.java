@@ -47,6 +47,14 @@ public final class Cells {
     return longest;
   }
 
+  int shortest(int rows) {
+    int shortest = Integer.MAX_VALUE;
+    for (int row = 0; row < rows; row++) {
+      shortest = Math.min(shortest, length(row));
+    }
+    return shortest;
+  }
+
   public long totalLength(int rows) {
     long total = 0;
     for (int row = 0; row < rows; row++) {

@@ -66,14 +66,28 @@ final class Grid {
     length = marks[mark] + 1 - Cells.MARGIN;
   }
 
-  /** A view that is valid until the next call. */
+  /** Called for each column in turn. It gives a view that is valid until the next call. */
   Cells column(int column) {
     cells.reserveRows(rows);
-    for (int row = 0, at = column; row < rows; row++, at += columns + 1) {
-      cells.starts[row] = bounds[at] + 1;
-      cells.ends[row] = bounds[at + 1];
+    int[] starts = cells.starts;
+    int[] ends = cells.ends;
+    if (column == 0) {
+      gather(0, ends);
     }
+    for (int row = 0, count = rows; row < count; row++) {
+      starts[row] = ends[row] + 1;
+    }
+    gather(column + 1, ends);
     return cells;
+  }
+
+  private void gather(int first, int[] into) {
+    int[] all = bounds;
+    for (int row = 0, count = rows, step = columns + 1, at = first;
+        row < count;
+        row++, at += step) {
+      into[row] = all[at];
+    }
   }
 
   /** Takes the row after a mark, and returns the mark of its line feed. */

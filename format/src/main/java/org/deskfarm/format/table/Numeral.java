@@ -22,15 +22,20 @@ record Numeral(long prefix, int prefixLength, int leastDigits) implements Form {
 
   private static final int DIGITS_END = SLOT - 1;
 
-  /** Reads a column into {@code values}, or returns null if no one numeral fits all its fields. */
-  static @Nullable Numeral parse(Cells cells, int rows, long[] values) {
+  /**
+   * Reads a column into the first of three or more runs, or returns null if no one numeral fits all
+   * its fields.
+   */
+  static @Nullable Numeral parse(Cells cells, int rows, long[][] runs) {
     int length = prefixLength(cells);
     if (length > Long.BYTES) {
       return null;
     }
     long prefix = Words.first(Words.at(cells.bytes, cells.start(0)), length);
     var dates = new Numeral(prefix, length, DATE);
-    return dates.parseDates(cells, rows, values) ? dates : dates.parseNumbers(cells, rows, values);
+    return dates.parseDates(cells, rows, runs[0], runs[1])
+        ? dates
+        : dates.parseNumbers(cells, rows, runs[0], runs);
   }
 
   static Numeral read(ByteBuffer in) {
@@ -127,44 +132,102 @@ record Numeral(long prefix, int prefixLength, int leastDigits) implements Form {
     return length == quotes + 1 && bytes[start + quotes] == '-' ? quotes : length;
   }
 
-  private boolean parseDates(Cells cells, int rows, long[] values) {
-    int quotes = quotes();
-    for (int row = 0; row < rows; row++) {
-      int start = cells.start(row);
-      values[row] = Digits.date(cells.bytes, start + prefixLength, cells.end(row) - quotes);
-      if (values[row] == Digits.NOT_PLAIN || !startsAt(cells.bytes, start)) {
-        return false;
-      }
+  private boolean parseDates(Cells cells, int rows, long[] values, long[] days) {
+    byte[] bytes = cells.bytes;
+    int length = prefixLength + Digits.DATE_LENGTH + quotes();
+    if (Digits.date(bytes, cells.start(0) + prefixLength, cells.end(0) - quotes())
+            == Digits.NOT_PLAIN
+        || cells.longest(rows) != length
+        || cells.shortest(rows) != length) {
+      return false;
     }
-    return true;
+    int[] starts = cells.starts;
+    for (int row = 0; row < rows; row++) {
+      values[row] = Words.at(bytes, starts[row] + prefixLength);
+      days[row] = Words.at(bytes, starts[row] + prefixLength + 2);
+    }
+    return Digits.joinDates(values, days, rows) && allHavePrefix(cells, rows);
   }
 
-  private @Nullable Numeral parseNumbers(Cells cells, int rows, long[] values) {
+  /** One loop gathers the digits into words, which vector code then checks and joins. */
+  private @Nullable Numeral parseNumbers(Cells cells, int rows, long[] values, long[][] scratch) {
+    int others = prefixLength + quotes();
+    if (Digits.number(cells.bytes, cells.start(0) + prefixLength, cells.end(0) - quotes())
+            == Digits.NOT_PLAIN
+        || cells.shortest(rows) <= others) {
+      return null;
+    }
+    int longest = cells.longest(rows) - others;
+    long[] signs = scratch[1];
+    long[] upper = scratch[2];
+    int leastDigits = longest > Digits.MOST + 1 ? 0 : gatherDigits(cells, rows, values, signs);
+    if (leastDigits == 0 || !Digits.joinAll(values, rows) || !allHavePrefix(cells, rows)) {
+      return null;
+    } else if (longest > Long.BYTES) {
+      if (!gatherUpperDigits(cells, rows, signs, upper) || !Digits.joinAll(upper, rows)) {
+        return null;
+      }
+      for (int row = 0; row < rows; row++) {
+        values[row] += upper[row] * Digits.WORD_LIMIT;
+      }
+    }
+    return applySigns(values, signs, rows) ? new Numeral(prefix, prefixLength, leastDigits) : null;
+  }
+
+  /** Returns the fewest digits, or 0 if a number with more than those has a zero in front. */
+  private int gatherDigits(Cells cells, int rows, long[] words, long[] signs) {
     byte[] bytes = cells.bytes;
+    int[] starts = cells.starts;
+    int[] ends = cells.ends;
     int quotes = quotes();
     int shortest = Digits.MOST;
     int longestPadded = 0;
     for (int row = 0; row < rows; row++) {
-      int start = cells.start(row) + prefixLength;
-      int end = cells.end(row) - quotes;
-      long value = Digits.numberInColumn(bytes, start, end);
+      int start = starts[row] + prefixLength;
+      int end = ends[row] - quotes;
       int minus = Digits.minus(bytes[start]);
-      // Minus zero would come back as zero.
-      if (value == Digits.NOT_PLAIN
-          || minus != value >>> 63
-          || (prefixLength > 0 && !startsAt(bytes, cells.start(row)))) {
-        return null;
-      }
-      values[row] = value;
       int digits = end - start - minus;
+      words[row] = Digits.lastWord(bytes, end, digits);
+      signs[row] = -minus;
       shortest = Math.min(shortest, digits);
       longestPadded = Math.max(longestPadded, digits & (bytes[start + minus] - '1') >> 31);
     }
-    return longestPadded <= shortest ? new Numeral(prefix, prefixLength, shortest) : null;
+    return longestPadded <= shortest ? shortest : 0;
   }
 
-  private boolean startsAt(byte[] bytes, int start) {
-    return Words.first(Words.at(bytes, start), prefixLength) == prefix;
+  /** Returns false if any has too many. */
+  private boolean gatherUpperDigits(Cells cells, int rows, long[] signs, long[] words) {
+    byte[] bytes = cells.bytes;
+    int[] starts = cells.starts;
+    int[] ends = cells.ends;
+    int quotes = quotes();
+    int room = 0;
+    for (int row = 0; row < rows; row++) {
+      int end = ends[row] - quotes;
+      int digits = end - starts[row] - prefixLength + (int) signs[row];
+      words[row] = Digits.wordBefore(bytes, end, digits);
+      room |= Digits.MOST - digits;
+    }
+    return room >= 0;
+  }
+
+  /** Returns false for a minus zero, which would come back as zero. */
+  private static boolean applySigns(long[] values, long[] signs, int rows) {
+    long lost = 0;
+    for (int row = 0; row < rows; row++) {
+      long value = (values[row] ^ signs[row]) - signs[row];
+      values[row] = value;
+      lost |= value ^ signs[row];
+    }
+    return lost >= 0;
+  }
+
+  private boolean allHavePrefix(Cells cells, int rows) {
+    long differences = 0;
+    for (int row = 0, count = prefixLength == 0 ? 0 : rows; row < count; row++) {
+      differences |= Words.at(cells.bytes, cells.start(row)) ^ prefix;
+    }
+    return Words.first(differences, prefixLength) == 0;
   }
 
   private int quotes() {

@@ -14,7 +14,7 @@ final class RowSlots {
   private static final int CACHE_LINE = 64;
 
   /** Longer fields are copied by their lengths. */
-  private static final int SHORT_FIELD = 2 * Long.BYTES;
+  static final int SHORT_FIELD = 2 * Long.BYTES;
 
   private byte[] bytes = {};
   private int[] ends = {};
@@ -143,6 +143,32 @@ final class RowSlots {
       at += cellEnds[from + row] - start;
       bytes[at] = ending;
       ends[row] = at + 1;
+    }
+  }
+
+  /** For each short text, two words of it and the ending, and then their length. */
+  static long[] asWords(Cells texts, int count, byte ending) {
+    long[] words = new long[3 * count];
+    byte[] both = new byte[SHORT_FIELD];
+    for (int code = 0; code < count; code++) {
+      System.arraycopy(texts.bytes, texts.start(code), both, 0, texts.length(code));
+      both[texts.length(code)] = ending;
+      words[3 * code] = Words.at(both, 0);
+      words[3 * code + 1] = Words.at(both, Long.BYTES);
+      words[3 * code + 2] = texts.length(code) + 1L;
+    }
+    return words;
+  }
+
+  void addCodes(long[] codes, int from, long[] words) {
+    byte[] bytes = this.bytes;
+    int[] ends = this.ends;
+    for (int row = 0, rows = this.rows; row < rows; row++) {
+      int first = 3 * (int) codes[from + row];
+      int at = ends[row];
+      Words.put(bytes, at + Long.BYTES, words[first + 1]);
+      Words.put(bytes, at, words[first]);
+      ends[row] = at + (int) words[first + 2];
     }
   }
 

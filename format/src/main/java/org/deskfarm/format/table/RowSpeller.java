@@ -58,10 +58,7 @@ final class RowSpeller {
   private void addColumn(TableColumn stored, int rows, byte ending) {
     Numeral numeral = stored.numeral();
     if (numeral == null) {
-      Cells cells = stored.cells();
-      int longest = stored.longestField();
-      width += longest + 1;
-      steps.add(from -> slots.addCells(cells, from, longest, ending));
+      addTexts(stored, rows, ending);
       return;
     }
     long[] values = stored.part(0);
@@ -81,6 +78,22 @@ final class RowSpeller {
       width += Long.BYTES;
       steps.add(from -> slots.putBlanks(stored, from, ending));
     }
+  }
+
+  private void addTexts(TableColumn stored, int rows, byte ending) {
+    long[] codes = stored.codes();
+    int longest =
+        codes == null ? Integer.MAX_VALUE : stored.entries().longest(stored.distinctTexts());
+    if (codes != null && longest < RowSlots.SHORT_FIELD) {
+      long[] words = RowSlots.asWords(stored.entries(), stored.distinctTexts(), ending);
+      width += longest + 1;
+      steps.add(from -> slots.addCodes(codes, from, words));
+      return;
+    }
+    Cells cells = stored.cells();
+    int most = cells.longest(rows);
+    width += most + 1;
+    steps.add(from -> slots.addCells(cells, from, most, ending));
   }
 
   private void addLiteral(long word, int length) {

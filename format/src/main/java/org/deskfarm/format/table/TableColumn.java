@@ -83,6 +83,7 @@ public final class TableColumn {
     decoded = 0;
     sumOfValues = 0;
     hasCells = false;
+    distinctTexts = 0;
   }
 
   /** The column's values, if every field is a plain number or blank. */
@@ -186,13 +187,24 @@ public final class TableColumn {
     if (kind != CODES) {
       return null;
     }
-    var _ = cells();
-    return part(0);
+    long[] codes = part(0);
+    if (distinctTexts == 0) {
+      int count = readTexts(entries);
+      MalformedException.unless(
+          Sums.smallest(codes, rows) >= 0 && Sums.largest(codes, rows) < count,
+          "a code has no text");
+      distinctTexts = count;
+    }
+    return codes;
   }
 
-  /** One more than the greatest of the {@link #codes} can be. */
+  /** After {@link #codes}: the texts, by code. */
+  public Cells entries() {
+    return entries;
+  }
+
+  /** After {@link #codes}: how many they are. */
   public int distinctTexts() {
-    var _ = cells();
     return distinctTexts;
   }
 
@@ -239,7 +251,7 @@ public final class TableColumn {
         spell(form, parts, rows, cells);
         spellBlanks();
       } else if (kind == CODES) {
-        lookUp(part(0));
+        lookUp(Objects.requireNonNull(codes()));
       } else {
         MalformedException.unless(readTexts(cells) == rows, WRONG_COUNT);
       }
@@ -260,11 +272,6 @@ public final class TableColumn {
 
   int blankLength() {
     return blankLength;
-  }
-
-  int longestField() {
-    Cells all = cells();
-    return kind == CODES ? entries.longest(distinctTexts) : all.longest(rows);
   }
 
   /** Null unless every field is a number, after a prefix of ASCII characters other than NUL. */
@@ -327,12 +334,9 @@ public final class TableColumn {
   }
 
   private void lookUp(long[] codes) {
-    int count = readTexts(entries);
-    distinctTexts = count;
     cells.reserveRows(rows);
     cells.bytes = entries.bytes;
     for (int row = 0; row < rows; row++) {
-      MalformedException.unless(codes[row] >= 0 && codes[row] < count, "a code has no text");
       cells.starts[row] = entries.start((int) codes[row]);
       cells.ends[row] = entries.end((int) codes[row]);
     }

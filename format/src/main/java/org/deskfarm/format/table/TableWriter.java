@@ -99,7 +99,7 @@ public final class TableWriter implements AutoCloseable {
   }
 
   private @Nullable Form formOf(Cells cells, int rows) {
-    Form form = Numeral.parse(cells, rows, parts[0]);
+    Form form = Numeral.parse(cells, rows, parts);
     form = form != null ? form : Decimal.parse(cells, rows, parts[0], values);
     return form != null ? form : Template.parse(cells, rows, parts);
   }

@@ -211,16 +211,13 @@ public final class TextJudge {
       TableColumn stored = table.table.column(place);
       long[] codes = stored.codes();
       if (codes != null) {
-        addCodes(table, place, codes, stored.distinctTexts());
+        addCodes(table, place, codes);
         return;
       }
       Cells cells = stored.cells();
       for (int row = 0; row < table.table.rows() && !surveys[place].isSettled(); row++) {
         table.moveTo(row);
-        var _ =
-            add(
-                place,
-                reader.splitter.value(cells.bytes(), cells.start(row), cells.end(row), field));
+        var _ = add(place, field(cells, row));
       }
     } catch (BadRecordException e) {
       reader.window.line = table.lineNumber();
@@ -229,7 +226,9 @@ public final class TextJudge {
   }
 
   /** Judges each distinct text only as often as that can tell anything new. */
-  private void addCodes(TableRows table, int place, long[] codes, int distinct) {
+  private void addCodes(TableRows table, int place, long[] codes) {
+    Cells entries = table.table.column(place).entries();
+    int distinct = table.table.column(place).distinctTexts();
     ColumnSurvey survey = surveys[place];
     int rows = table.table.rows();
     int[] weights = new int[distinct];
@@ -244,7 +243,8 @@ public final class TextJudge {
         survey.addAgain(weights[code]);
       } else {
         boolean many = survey.hasManyTexts();
-        weights[code] = add(place, table.moveTo(row).rawField(place));
+        table.moveTo(row);
+        weights[code] = add(place, field(entries, code));
         if (many != survey.hasManyTexts()) {
           Arrays.fill(weights, ColumnSurvey.JUDGE_AGAIN);
           texts = 0;
@@ -252,6 +252,10 @@ public final class TextJudge {
         texts += weights[code] == 1 ? 1 : 0;
       }
     }
+  }
+
+  private Text field(Cells cells, int index) {
+    return reader.splitter.value(cells.bytes(), cells.start(index), cells.end(index), field);
   }
 
   private int add(int place, Text field) {
