@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a {@link TotalFinder} the figures of a reader's rows, from text or from stored tables. */
 final class TotalSearch implements TotalFinder.RowTexts {
+  private static final int BLOCK_ROWS = 128;
+
   private final RowReader reader;
   private final boolean wanted;
   private final TotalFinder finder;
@@ -31,6 +33,9 @@ final class TotalSearch implements TotalFinder.RowTexts {
   private final boolean decimalComma;
   private final double[] figures;
   private final @Nullable Figures[] stored;
+
+  /** By place, the figures of some rows of a table. */
+  private final double[][] block;
 
   // The last row of text that had figures, and those.
   private SeenRow last;
@@ -58,6 +63,7 @@ final class TotalSearch implements TotalFinder.RowTexts {
     figures = new double[width];
     lastFigures = new double[width];
     stored = new Figures[width];
+    block = new double[width][0];
     last = new SeenRow(width);
     beforeLast = new SeenRow(width);
   }
@@ -97,20 +103,43 @@ final class TotalSearch implements TotalFinder.RowTexts {
       stored[place] = column != null && numbers.readsAsStored(column, false) ? column : null;
       hasMarks |= column != null && column.mark() != 0;
     }
-    for (row = 0; row < rows.table.rows(); row++) {
+    for (int from = 0; from < rows.table.rows(); from += BLOCK_ROWS) {
+      int count = Math.min(BLOCK_ROWS, rows.table.rows() - from);
       for (int place : places) {
-        Figures column = stored[place];
-        figures[place] =
-            column != null
-                ? Numbers.quotient(column.values()[row], column.scale())
-                : amount(rows.moveTo(row).rawField(place));
+        fillBlock(rows, place, from, count);
+      }
+      if (adder != null || !finder.addIfPlain(block, count)) {
+        addOneByOne(rows, places, from, count);
+      }
+    }
+    hasLast = false;
+  }
+
+  private void fillBlock(TableRows rows, int place, int from, int count) {
+    if (block[place].length == 0) {
+      block[place] = new double[BLOCK_ROWS];
+    }
+    double[] into = block[place];
+    Figures column = stored[place];
+    if (column != null) {
+      Numbers.quotients(column.values(), from, count, column.scale(), into);
+      return;
+    }
+    for (int at = 0; at < count; at++) {
+      into[at] = amount(rows.moveTo(from + at).rawField(place));
+    }
+  }
+
+  private void addOneByOne(TableRows rows, int[] places, int from, int count) {
+    for (row = from; row < from + count; row++) {
+      for (int place : places) {
+        figures[place] = block[place][row - from];
       }
       if (adder != null) {
         adder.add(figures, places, rows.moveTo(row).lineNumber());
       }
       finder.add(figures, this);
     }
-    hasLast = false;
   }
 
   private void keep(long line, IntFunction<Text> values) {

@@ -86,6 +86,18 @@ public final class Numbers {
     return digits > -EXACT && digits < EXACT ? (double) digits / TENS[scale] : Double.NaN;
   }
 
+  /** The same for so many values, from one on. */
+  public static void quotients(long[] digits, int from, int count, int scale, double[] into) {
+    for (int at = 0; at < count; at++) {
+      long value = digits[from + at];
+      into[at] = value > -EXACT && value < EXACT ? (double) value : Double.NaN;
+    }
+    double divisor = (double) TENS[scale];
+    for (int at = 0; at < count && scale > 0; at++) {
+      into[at] /= divisor;
+    }
+  }
+
   /** The same number with another scale, or {@code NOT_PLAIN} if that loses digits. */
   public static long rescale(long digits, int from, int to) {
     if (from > to) {

@@ -49,24 +49,63 @@ final class RunningSum {
 
   private double perGrain = Double.NaN;
 
+  private final double[] one = new double[1];
+
   /** Takes NaN for a value that is no figure. */
   void add(double figure) {
-    if (Double.isNaN(figure)) {
-      return;
+    one[0] = figure;
+    addAll(one, 1);
+  }
+
+  /** The same for each of the first so many. */
+  void addAll(double[] column, int count) {
+    double newSum = sum;
+    double newSize = size;
+    double before = last;
+    long newTerms = terms;
+    int blanks = 0;
+    for (int row = 0; row < count; row++) {
+      double figure = column[row];
+      if (Double.isNaN(figure)) {
+        blanks++;
+        continue;
+      }
+      if (before < least) {
+        least = before;
+      }
+      if (before > greatest) {
+        greatest = before;
+      }
+      before = figure;
+      newSum += figure;
+      newSize += Math.abs(figure);
+      // A zero is written over by the next term.
+      recent[(int) newTerms & (RECENT - 1)] = figure;
+      newTerms += -(Double.doubleToRawLongBits(figure) & Long.MAX_VALUE) >>> 63;
+      double grains = figure * perGrain;
+      if (!(Math.abs(grains - Math.rint(grains)) < 1e-4) && grain != 1 && figure != 0) {
+        refine(figure);
+      }
     }
-    figures++;
-    least = last < least ? last : least;
-    greatest = last > greatest ? last : greatest;
-    last = figure;
-    sum += figure;
-    size += Math.abs(figure);
-    // A zero is written over by the next term.
-    recent[(int) terms & (RECENT - 1)] = figure;
-    terms += Long.signum(Double.doubleToRawLongBits(figure) & Long.MAX_VALUE);
-    double grains = figure * perGrain;
-    if (!(Math.abs(grains - Math.rint(grains)) < 1e-4) && grain != 1 && figure != 0) {
-      refine(figure);
+    sum = newSum;
+    size = newSize;
+    last = before;
+    terms = newTerms;
+    figures += count - blanks;
+  }
+
+  /** Whether {@link #mayMatch} would be true of any, were they added one by one. */
+  boolean anyMayMatch(double[] column, int count, double lowest, double highest) {
+    double reached = sum;
+    for (int row = 0; row < count; row++) {
+      double figure = column[row];
+      if (mayMatch(reached, figure, lowest, highest)) {
+        return true;
+      } else if (!Double.isNaN(figure)) {
+        reached += figure;
+      }
     }
+    return false;
   }
 
   Mark mark() {
@@ -91,6 +130,10 @@ final class RunningSum {
 
   /** Quick, and true whenever the figure is the sum since a mark whose sum lies within bounds. */
   boolean mayMatch(double figure, double lowest, double highest) {
+    return mayMatch(sum, figure, lowest, highest);
+  }
+
+  private static boolean mayMatch(double sum, double figure, double lowest, double highest) {
     double before = sum - figure;
     double slack = MOST_ROUNDING * Math.abs(figure);
     return before <= highest + slack && before >= lowest - slack && figure != 0;

@@ -143,6 +143,25 @@ public final class TotalFinder {
   }
 
   /**
+   * Takes so many rows at once, by column, unless one of them needs a closer look. Then it takes
+   * none, and returns false.
+   */
+  public boolean addIfPlain(double[][] columns, int rows) {
+    if (latest != null || control != 0 || sample.size() < SAMPLE_ROWS || !watched.isEmpty()) {
+      return false;
+    }
+    for (int column : summed) {
+      if (sums[column].anyMayMatch(columns[column], rows, lowest[column], highest[column])) {
+        return false;
+      }
+    }
+    for (int column : summed) {
+      sums[column].addAll(columns[column], rows);
+    }
+    return true;
+  }
+
+  /**
    * The lines of the totals, in order. There may be more than are listed if they are over {@link
    * #MOST_TOTALS}.
    *
