@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.ObjectRef;
@@ -33,8 +34,12 @@ public interface LocalStore {
   /** Fails if this many more bytes, even of scratch, would eat into the owner's reserve. */
   void requireRoom(long bytes) throws IOException;
 
-  /** Verifies, keeps and syncs the object in {@code file}, which stays where it is. */
-  void adopt(ObjectRef object, Path file) throws IOException, InterruptedException;
+  /**
+   * Verifies, keeps and syncs the object in {@code file}, which stays where it is. It fails if the
+   * copy is no longer {@code wanted} by then.
+   */
+  void adopt(ObjectRef object, Path file, BooleanSupplier wanted)
+      throws IOException, InterruptedException;
 
   /** Tells the coordinator of a copy that no writer will report. False if it isn't held. */
   boolean announce(long id);

@@ -17,15 +17,7 @@ public final class Parallel {
     void run(T item) throws IOException, InterruptedException;
   }
 
-  interface Step {
-    void run() throws IOException, InterruptedException;
-  }
-
   private Parallel() {}
-
-  static void both(Step one, Step other) throws IOException, InterruptedException {
-    forEach(List.of(one, other), Step::run);
-  }
 
   /** Throws the first item's failure, once all have ended. An interrupt reaches them all. */
   public static <T> void forEach(Collection<T> items, Action<T> action)

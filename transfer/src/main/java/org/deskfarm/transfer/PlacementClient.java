@@ -12,12 +12,11 @@ import org.deskfarm.core.transfer.WritePlan;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Placement;
-import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
 
-/** Asks the coordinator where to write, in batches when many small objects follow each other. */
+/** Asks the coordinator where to write, unless that is known; in batches for many small objects. */
 final class PlacementClient {
   /** For anything larger, the request costs nothing beside the write. */
   private static final long SMALL_BYTES = 256 << 10;
@@ -26,7 +25,7 @@ final class PlacementClient {
   private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Requests requests;
-  private final RunPlacements runs = new RunPlacements();
+
   private final ReentrantLock lock = new ReentrantLock();
 
   // Guarded by lock: the last question (with no size or count), and its unused answers.
@@ -42,36 +41,23 @@ final class PlacementClient {
   /** The peers that complete the set of {@code holders}. */
   List<Contact> targets(WritePlan plan, long size, List<String> holders)
       throws IOException, InterruptedException {
+    List<Contact> known = plan.known(holders);
+    if (known != null) {
+      return known;
+    }
     List<Place> questions = plan.questions(holders);
     Place first = questions.getFirst();
-    boolean shared =
-        first.getPurpose() == Purpose.MAP_OUTPUT
-            && size <= RunPlacements.LARGEST_RUN_BYTES
-            && size > SMALL_BYTES
-            && !plan.hasMetFailure();
+
     try {
-      if (shared) {
-        return forSeveralRuns(first, size).getTargetsList();
-      }
+
       boolean batched = size <= SMALL_BYTES && !plan.hasMetFailure();
       return (batched ? fromBatch(first, size) : ask(first, size, 1).getFirst()).getTargetsList();
     } catch (Refused refusal) {
-      if (questions.size() == 1 && !shared) {
+      if (questions.size() == 1) {
         throw refusal;
       }
       return ask(questions.getLast(), size, 1).getFirst().getTargetsList();
     }
-  }
-
-  private Placement forSeveralRuns(Place question, long size)
-      throws IOException, InterruptedException {
-    Placement placement = runs.take(question, System.nanoTime());
-    if (placement == null) {
-      int count = runs.runsExpected(question);
-      placement = ask(question, count * size, 1).getFirst();
-      runs.keep(question, placement, count, System.nanoTime());
-    }
-    return placement;
   }
 
   private Placement fromBatch(Place question, long size) throws IOException, InterruptedException {

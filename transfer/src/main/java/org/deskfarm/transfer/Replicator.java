@@ -18,7 +18,6 @@ import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.StoredObject;
-import org.deskfarm.format.wire.WriteOutcome;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out a {@link WritePlan} for each object, along chains of peers. */
@@ -66,24 +65,15 @@ final class Replicator {
     }
   }
 
-  private static WriteOutcome adopt(LocalStore local, ObjectRef object, Path file)
-      throws DamagedObjectException, InterruptedException {
-    try {
-      local.adopt(object, file);
-      return WriteOutcome.newBuilder().addCopies(local.identity()).build();
-    } catch (DamagedObjectException e) {
-      throw e;
-    } catch (IOException e) {
-      return Chain.failure(local.identity().getPeer(), String.valueOf(e.getMessage()));
-    }
-  }
-
   /** One object's progress. */
   private final class Write {
     private final ObjectRef object;
     private final WritePlan plan;
     private final @Nullable Path file;
     private final Chain.Content content;
+
+    /** Until its outcome is in the plan. */
+    private @Nullable OwnCopy own;
 
     Write(ObjectRef object, Place wish, @Nullable Path file, Chain.Content content) {
       this.file = file;
@@ -95,20 +85,43 @@ final class Replicator {
     StoredObject carryOut() throws IOException, InterruptedException {
       try {
         LocalStore local = holders.local();
-        Path own = file;
-        if (local != null && own != null && plan.beginsHere()) {
-          // This peer syncs its own copy while the others receive theirs.
-          Parallel.both(
-              () -> plan.keptHere(adopt(local, object, own)),
-              () -> send(List.of(local.identity().getPeer())));
+        if (local != null
+            && file != null
+            && plan.beginsHere()
+            && !holders.chooser().isSuspect(local.identity().getPeer())) {
+          sendBesideOwnCopy(local, file);
         }
         while (plan.needsAnotherTry()) {
           send(plan.holders());
         }
         return plan.stored();
       } catch (Refused refusal) {
+        awaitOwnCopy();
         remember(plan.stored());
         throw refusal;
+      } finally {
+        plan.abandon();
+        if (own != null) {
+          own.abandon();
+        }
+      }
+    }
+
+    /** This peer syncs its own copy while the others receive theirs, and is left if it is slow. */
+    private void sendBesideOwnCopy(LocalStore local, Path source)
+        throws IOException, InterruptedException {
+      var copy = new OwnCopy(local, holders.chooser(), object, source);
+      own = copy;
+      send(List.of(local.identity().getPeer()));
+      if (copy.keepsUp()) {
+        awaitOwnCopy();
+      }
+    }
+
+    private void awaitOwnCopy() throws IOException, InterruptedException {
+      if (own != null) {
+        plan.keptHere(own.outcome());
+        own = null;
       }
     }
 
@@ -123,7 +136,8 @@ final class Replicator {
       LocalStore local = holders.local();
       // The floor that was asked for may have too few peers, and then this one is as good as any.
       if (file != null && local != null && targets.removeIf(holders::isSelf)) {
-        plan.keptHere(adopt(local, object, file));
+        own = own != null ? own : new OwnCopy(local, holders.chooser(), object, file);
+        awaitOwnCopy();
       }
       try (var chain = new Chain(holders, object, targets, plan.beginChain(targets))) {
         chain.send(content);

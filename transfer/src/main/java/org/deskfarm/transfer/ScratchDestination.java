@@ -93,7 +93,7 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
     }
     if (local != null) {
       try {
-        local.adopt(object, whole);
+        local.adopt(object, whole, () -> true);
         local.announce(object.getId());
       } catch (IOException e) {
         log.info("Could not keep a rebuilt object: {}", e.getMessage());

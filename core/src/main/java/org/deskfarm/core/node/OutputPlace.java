@@ -23,7 +23,12 @@ public record OutputPlace(ObjectRef object, Place place, boolean crosses) {
     for (MapOutput run : output.getRunsList()) {
       String floor =
           order.getBandFloorsCount() == 0 ? ownFloor : order.getBandFloors(run.getBand());
-      Place place = any.toBuilder().setPurpose(Purpose.MAP_OUTPUT).setFloor(floor).build();
+      Place place =
+          any.toBuilder()
+              .setPurpose(Purpose.MAP_OUTPUT)
+              .setJob(order.getTask().getJob())
+              .setFloor(floor)
+              .build();
       places.add(new OutputPlace(run.getObject(), place, !floor.equals(ownFloor)));
     }
     Place.Builder part = any.toBuilder().setPurpose(Purpose.FILE);

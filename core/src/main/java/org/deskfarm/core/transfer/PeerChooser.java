@@ -22,6 +22,7 @@ public final class PeerChooser {
   private volatile String floor;
   private volatile double leniency = 1;
   final Suspects suspects;
+  public final Shelves shelves;
   private long salt;
 
   /**
@@ -36,6 +37,7 @@ public final class PeerChooser {
     this.random = random;
     this.connected = connected;
     suspects = new Suspects(millis);
+    shelves = new Shelves(millis, suspects);
     grace = new Grace(millis);
   }
 

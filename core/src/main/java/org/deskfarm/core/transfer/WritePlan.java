@@ -12,13 +12,16 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.WriteOutcome;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how one object gets onto three disks. For as long as it {@link #needsAnotherTry}, the
- * caller asks the leader the {@link #questions} and sends the object along a chain of the targets.
+ * caller sends the object along a chain of targets: the {@link #known} ones, or else those that the
+ * leader gives for the {@link #questions}.
  */
 public final class WritePlan {
   /** An object that this many peers fail to take is unlikely to be their fault. */
@@ -39,6 +42,7 @@ public final class WritePlan {
   /** Given up on in haste. A try may last longer than a suspicion does. */
   private final Set<String> doubted = new LinkedHashSet<>();
 
+  private Shelves.@Nullable Write underWay;
   private int hastyTries;
   private boolean hasty;
   private int stepsBeforeLastTry = -1;
@@ -58,6 +62,17 @@ public final class WritePlan {
 
   public synchronized List<String> holders() {
     return List.copyOf(copies.keySet());
+  }
+
+  /** The depots that complete these holders of a run. Null if the leader must be asked. */
+  public synchronized @Nullable List<Contact> known(List<String> holders) {
+    return isRun()
+        ? peers.shelves.complete(
+            wish,
+            object.getSize(),
+            holders,
+            peer -> failures.containsKey(peer) || doubted.contains(peer))
+        : null;
   }
 
   /**
@@ -91,12 +106,19 @@ public final class WritePlan {
                 .map(Contact::getName)
                 .noneMatch(peer -> doubted.contains(peer) || peers.suspects.contains(peer));
     hastyTries += hasty ? 1 : 0;
+    underWay = isRun() ? peers.shelves.began(targets, object.getSize()) : null;
     return hasty;
   }
 
   public synchronized void chainEnded(WriteOutcome outcome) {
     // A target that was given up on in haste is only a suspect, and is used again if need be.
     note(outcome, !hasty);
+    endChain(!outcome.hasFailure());
+  }
+
+  /** To be called if the write is interrupted. */
+  public synchronized void abandon() {
+    endChain(false);
   }
 
   /** What became of this peer's own copy. */
@@ -131,6 +153,17 @@ public final class WritePlan {
     var text = new StringBuilder(String.valueOf(refusal.getMessage()));
     failures.forEach((peer, why) -> text.append("; peer ").append(peer).append(": ").append(why));
     return new Refused(refusal.toMessage().toBuilder().setMessage(text.toString()).build());
+  }
+
+  private boolean isRun() {
+    return wish.getPurpose() == Purpose.MAP_OUTPUT;
+  }
+
+  private void endChain(boolean whole) {
+    if (underWay != null) {
+      peers.shelves.ended(underWay, whole);
+      underWay = null;
+    }
   }
 
   private void note(WriteOutcome outcome, boolean failureIsFinal) {

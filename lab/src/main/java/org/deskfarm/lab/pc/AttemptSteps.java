@@ -120,7 +120,7 @@ public abstract class AttemptSteps implements ModelTasks.Running {
     if (!over) {
       over = true;
       activity.interrupt();
-      unstored.forEach(each -> each.write.activity.interrupt());
+      unstored.forEach(each -> each.write.interrupt());
       station.chooser.grace().attemptEnded();
       ended(result);
       ticket.close(result);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.deskfarm.core.node.Storage;
 import org.deskfarm.format.wire.Acquire;
+import org.deskfarm.format.wire.DepotList;
 import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.Inventory;
 import org.deskfarm.format.wire.ObjectRef;
@@ -21,6 +22,9 @@ public abstract class DiskOrders implements Storage {
 
   /** Passes it on to the leader. */
   protected abstract void tell(StoreEvent.Builder event);
+
+  /** Only a peer that writes runs needs it. */
+  protected void use(DepotList depots) {}
 
   /** Ends with {@link #announce}. */
   protected abstract void acquire(Acquire order);
@@ -46,6 +50,7 @@ public abstract class DiskOrders implements Storage {
       case VERIFY -> verify(order.getVerify());
       case ACQUIRE -> acquire(order.getAcquire());
       case CHECK_SEAL -> read(order.getCheckSeal().getObject().getId());
+      case DEPOTS -> use(order.getDepots());
       case TAGS -> obey(order.getTags());
       case KIND_NOT_SET -> throw new IllegalArgumentException("an order of no kind");
     }

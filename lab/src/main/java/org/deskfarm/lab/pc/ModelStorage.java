@@ -7,6 +7,7 @@ import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.DepotList;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.TagOrder;
@@ -62,6 +63,11 @@ public class ModelStorage extends DiskOrders {
   @Override
   protected final void tell(StoreEvent.Builder event) {
     pc.tell(event.build());
+  }
+
+  @Override
+  protected final void use(DepotList depots) {
+    station.chooser.shelves.use(depots);
   }
 
   @Override

@@ -21,6 +21,7 @@ public final class ModelWrite {
   private final Station station;
   private final ObjectRef object;
   private final Place wish;
+  private Runnable abandon = () -> {};
   private List<Copy> made = List.of();
 
   /** The writer's own copy goes to its disk while the next chain runs. */
@@ -36,6 +37,7 @@ public final class ModelWrite {
   /** After a refusal it may be called again, and goes on from the copies that it has. */
   public void store(Consumer<StoredObject> stored, Runnable refused) {
     var plan = new WritePlan(station.chooser, object, wish, made);
+    abandon = plan::abandon;
     if (station.storage != null && plan.beginsHere()) {
       keepHere(plan, station.storage);
     }
@@ -45,6 +47,11 @@ public final class ModelWrite {
   private void keepHere(WritePlan plan, ModelStorage own) {
     plan.keptHere(writeTo(own));
     ownCopyUnsynced = true;
+  }
+
+  void interrupt() {
+    activity.interrupt();
+    abandon.run();
   }
 
   private WriteOutcome writeTo(ModelStorage target) {
@@ -118,7 +125,10 @@ public final class ModelWrite {
         giveUp();
         return;
       }
-      if (lacksCopies) {
+      List<Contact> known = lacksCopies ? plan.known(plan.holders()) : null;
+      if (known != null) {
+        send(new ArrayList<>(known));
+      } else if (lacksCopies) {
         ask(plan.questions(plan.holders()));
       } else {
         stored.accept(plan.stored());

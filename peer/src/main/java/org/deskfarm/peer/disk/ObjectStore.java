@@ -123,10 +123,11 @@ final class ObjectStore implements LocalStore {
   }
 
   @Override
-  public void adopt(ObjectRef object, Path file) throws IOException, InterruptedException {
+  public void adopt(ObjectRef object, Path file, BooleanSupplier wanted)
+      throws IOException, InterruptedException {
     Path temporary = folder.newTemporary();
     if (adoptedSyncFailed || !link(temporary, file)) {
-      try (Incoming incoming = receive(object)) {
+      try (Incoming incoming = receive(object, wanted)) {
         read(file).writeTo(incoming::write);
         incoming.commit();
       }
@@ -137,7 +138,7 @@ final class ObjectStore implements LocalStore {
       try {
         read(temporary).checkedBy(ObjectVerifier.ofObject(object.getId())).writeTo(_ -> {});
         syncAdopted(channel);
-        var _ = install(object, temporary, () -> true);
+        var _ = install(object, temporary, wanted);
       } finally {
         holdings.release(object.getSize(), 0);
       }

@@ -86,6 +86,7 @@ final class OrderExecutor {
           background.execute(() -> checkSeal(order.getCheckSeal()));
         }
       }
+      case DEPOTS -> holders.chooser().shelves.use(order.getDepots());
       case TAGS -> tags.execute(order.getTags());
       case KIND_NOT_SET -> log.warn("Ignored an order of an unknown kind");
     }

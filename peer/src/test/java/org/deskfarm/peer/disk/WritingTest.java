@@ -114,6 +114,40 @@ class WritingTest extends OfficeTest {
   }
 
   @Test
+  void aWriterWithAHungDiskLeavesItself() throws Exception {
+    open("aaaa");
+    Transfers transfers = peer(3).storage.transfers(office);
+    var disk = new CountDownLatch(1);
+    peer(3).volume.maySync = disk;
+    try {
+      for (int id = 1; id <= 2; id++) {
+        Sample sample = Sample.of(100_000 * id);
+        Path file = Files.write(folder.resolve("output" + id), sample.array());
+        assertThat(office.record(transfers.store(sample.ref(), file, MAP_OUTPUT, _ -> {})))
+            .containsExactlyInAnyOrder("0", "1", "2");
+      }
+    } finally {
+      disk.countDown();
+    }
+  }
+
+  @Test
+  void aWriterWaitsForItsOwnDiskWhenThereIsNoOther() throws Exception {
+    open("aaa");
+    var disk = new CountDownLatch(1);
+    peer(2).volume.maySync = disk;
+    CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS).execute(disk::countDown);
+    Sample sample = Sample.of(100_000);
+    Path file = Files.write(folder.resolve("output"), sample.array());
+
+    StoredObject stored =
+        peer(2).storage.transfers(office).store(sample.ref(), file, MAP_OUTPUT, _ -> {});
+
+    assertThat(office.record(stored)).containsExactlyInAnyOrder("0", "1", "2");
+    assertThat(peer(2).fileOf(sample.id())).hasBinaryContent(sample.array());
+  }
+
+  @Test
   void aSlowDiskIsWaitedForWhenThereIsNoOther() throws Exception {
     open("aaa");
     var disk = new CountDownLatch(1);

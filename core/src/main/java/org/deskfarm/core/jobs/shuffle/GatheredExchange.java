@@ -14,6 +14,7 @@ import org.deskfarm.core.jobs.layout.Bands;
 import org.deskfarm.core.jobs.layout.RangeSizes;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.store.placement.DepotBooking;
 import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Gather;
@@ -26,10 +27,14 @@ import org.deskfarm.format.wire.Winner;
 
 /** Maps store three copies of their runs, and each range's home gathers its pieces of them. */
 final class GatheredExchange implements RunExchange {
+  /** Bytes of runs for each byte of input, until a map has won. */
+  private static final double USUAL_EXPANSION = 0.125;
+
   private final LoggedJob job;
   private final SchedulerContext context;
   private final Bands bands;
   private final Crew crew;
+  private final DepotBooking depots;
   private final BaseWait baseWait;
   private final ReducerAssignment homes;
   private final LostOutputs losses;
@@ -44,6 +49,7 @@ final class GatheredExchange implements RunExchange {
     this.context = context;
     this.bands = bands;
     this.crew = crew;
+    depots = context.store.bookDepots(job.id());
     baseWait = new BaseWait(job, context, bands.influx);
     homes = new ReducerAssignment(job, context, bands, sizes, baseWait::mayGather);
     losses =
@@ -69,6 +75,7 @@ final class GatheredExchange implements RunExchange {
   @Override
   public void close() {
     liveCopies.close();
+    depots.close();
   }
 
   @Override
@@ -87,7 +94,14 @@ final class GatheredExchange implements RunExchange {
 
   @Override
   public List<String> placeFor(WorkerState writer) {
-    return job.shuffle.floors().stream().map(zone -> bands.zones.floorFor(zone, writer)).toList();
+    List<String> floors =
+        job.shuffle.floors().stream().map(zone -> bands.zones.floorFor(zone, writer)).toList();
+    if (!feeds.isEmpty()) {
+      for (String floor : floors.isEmpty() ? List.of(writer.session.floor()) : floors) {
+        depots.supply(writer.session, floor, expectedBytes(), feeds.size());
+      }
+    }
+    return floors;
   }
 
   @Override
@@ -140,6 +154,7 @@ final class GatheredExchange implements RunExchange {
 
   @Override
   public void holderLeft(Session peer) {
+    depots.left(peer);
     losses.peerLeft(peer, context.now());
     feeds.forEach(feed -> feed.left(peer.name()));
   }
@@ -230,6 +245,13 @@ final class GatheredExchange implements RunExchange {
   @Override
   public List<Attempt> stalled(Collection<Attempt> running, Predicate<Attempt> excused) {
     return stalledFetches.review(running, excused);
+  }
+
+  private double expectedBytes() {
+    double mapped = job.winners.mapped();
+    return mapped > 0
+        ? job.history.shuffleBytes() / mapped
+        : USUAL_EXPANSION * job.history.inputBytes();
   }
 
   private void changed(TaskName task) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.store.placement.DepotBooking;
 import org.deskfarm.core.store.repair.TrialCopies;
 import org.deskfarm.core.store.tags.Confirmations;
 import org.deskfarm.format.topology.LinkGauge;
@@ -52,7 +53,10 @@ public interface ObjectLocations {
   /** Recipes are made of what is on the reader's floor, as far as they can be. */
   Locations locate(List<Long> objects, String readerFloor);
 
-  /** The present holders of a run that are depots, or all of them if none is. */
+  /** Where a job's runs are to be stored. */
+  DepotBooking bookDepots(long job);
+
+  /** The present holders of a small run that are depots, or else all of them. */
   List<Session> depotHolders(long run);
 
   /** Whether the peer takes in and serves other peers' runs for a large job, and most don't. */

@@ -9,6 +9,7 @@ import org.deskfarm.core.env.TaskMemory;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.placement.Demands;
+import org.deskfarm.core.store.placement.DepotBooking;
 import org.deskfarm.core.store.placement.Locator;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
@@ -158,9 +159,17 @@ final class StoreForJobs implements ObjectLocations {
   }
 
   @Override
+  public DepotBooking bookDepots(long job) {
+    return placer.depots.book(job, placer);
+  }
+
+  @Override
   public List<Session> depotHolders(long run) {
     List<Member> holders = locator.present(run);
-    boolean anyDepot = holders.stream().anyMatch(placer.depots::includes);
+    boolean anyDepot =
+        !holders.isEmpty()
+            && !Placer.isLargeRun(catalogue.objects, run)
+            && holders.stream().anyMatch(placer.depots::includes);
     return holders.stream()
         .filter(holder -> !anyDepot || placer.depots.includes(holder))
         .map(holder -> holder.session)
@@ -190,9 +199,7 @@ final class StoreForJobs implements ObjectLocations {
   @Override
   public void keepLive(long object, int copies) {
     demands.keepLive(object, copies);
-    if (copies > 0 && catalogue.objects.contains(object)) {
-      placer.depots.won(object);
-    }
+
     replicaReports.repairer.monitor.suspect(object);
   }
 
@@ -221,9 +228,6 @@ final class StoreForJobs implements ObjectLocations {
   public void shuffling(boolean shuffling) {
     replicaReports.repairer.shuffling(shuffling);
     replicaReports.tagger.sweep.shuffling = shuffling;
-    if (!shuffling) {
-      placer.depots.emptied();
-    }
   }
 
   @Override

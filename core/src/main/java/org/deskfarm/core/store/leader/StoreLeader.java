@@ -79,7 +79,7 @@ public final class StoreLeader implements SessionManager.Listener {
     recorder = new Recorder(loop, log);
     members = new Members(loop, sessionManager);
     var locator = new Locator(loop, catalogue.objects, members);
-    var depots = new Depots(loop, catalogue.objects, members, peer -> spared(peer.session));
+    var depots = new Depots(loop, members, peer -> spared(peer.session));
     placer = new Placer(loop, catalogue, members, depots);
     demands = new Demands(catalogue);
     queries = new StoreQueries(loop, catalogue, sessionManager, members, locator, placer);

@@ -181,9 +181,7 @@ final class StoreQueries {
     }
     try {
       call.answer(
-          reply(
-              StoreReply.newBuilder()
-                  .setPlacements(placer.place(request, call.caller().name(), floorOf(call)))));
+          reply(StoreReply.newBuilder().setPlacements(placer.place(request, floorOf(call)))));
     } catch (Refused refused) {
       if (!last && refused.reason() == UNAVAILABLE) {
         return false;

@@ -24,6 +24,7 @@ import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.state.Peers;
+import org.deskfarm.core.transfer.Shelves;
 import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Placement;
@@ -41,12 +42,6 @@ public final class Placer {
 
   /** A writer that is refused asks again well within this time. */
   private static final long REFUSING_MILLIS = 3_000;
-
-  /**
-   * A reader's piece of so large a run repays a connection of its own, so it needs no depots. Such
-   * runs fill the uplinks, so two of the three copies lie on one switch.
-   */
-  private static final long LARGE_RUN_BYTES = 60_000_000;
 
   /**
    * A peer may be this far ahead of its floor for the sake of its switch. Beyond that, a switch
@@ -83,7 +78,7 @@ public final class Placer {
     headroom = new Headroom(loop);
   }
 
-  public Placements place(Place request, String writer, String writerFloor) {
+  public Placements place(Place request, String writerFloor) {
     if (request.getCount() < 0 || request.getCount() > COUNT_LIMIT) {
       throw new Refused(INVALID, "one request can place " + COUNT_LIMIT + " objects at most");
     }
@@ -102,13 +97,13 @@ public final class Placer {
             : _ -> false;
     var placements = Placements.newBuilder();
     for (int i = 0; i < request.getCount(); i++) {
-      placements.addPlacements(inPassingOrder(targets(request, holders, writer, tooFar), floor));
+      placements.addPlacements(inPassingOrder(targets(request, holders, tooFar), floor));
     }
     return placements.build();
   }
 
   public static boolean isLargeRun(ObjectTable table, long id) {
-    return table.kind(id) == ObjectPurpose.MAP_OUTPUT && table.size(id) >= LARGE_RUN_BYTES;
+    return table.kind(id) == ObjectPurpose.MAP_OUTPUT && table.size(id) >= Shelves.LARGE_RUN_BYTES;
   }
 
   /** Why writes are being refused; empty if none has been lately. */
@@ -169,8 +164,7 @@ public final class Placer {
         member.freeBytes() > size && member.peer.takesCopies() && eligible.test(member);
   }
 
-  private List<Member> targets(
-      Place request, List<PeerRecord> holders, String writer, Predicate<Member> tooFar) {
+  private List<Member> targets(Place request, List<PeerRecord> holders, Predicate<Member> tooFar) {
     Member.Load load =
         request.getPurpose() == Purpose.MAP_OUTPUT ? Member.Load.MAP_OUTPUT : Member.Load.CHUNKS;
     Set<String> avoid = new HashSet<>(request.getAvoidList());
@@ -178,24 +172,13 @@ public final class Placer {
     avoid.addAll(request.getSuspectsList());
     var spread = new Spread(holders);
     var targets = new ArrayList<Member>();
-    boolean largeRun = load == Member.Load.MAP_OUTPUT && request.getSize() >= LARGE_RUN_BYTES;
+    boolean largeRun =
+        load == Member.Load.MAP_OUTPUT && request.getSize() >= Shelves.LARGE_RUN_BYTES;
     int lead = Math.clamp(LEAD_BYTES / Math.max(1, request.getSize()), LEAST_LEAD, MOST_LEAD);
     Predicate<Member> ahead =
         member -> member.given(load) > lead + yardsticks.usualLoad(member.floor(), load);
-    boolean depotsTried =
-        load != Member.Load.MAP_OUTPUT
-            || largeRun
-            || request.getAvoidsDepots()
-            || !failing.isEmpty();
+    boolean atDepots = load == Member.Load.MAP_OUTPUT && !largeRun && !request.getAvoidsDepots();
     while (holders.size() + targets.size() < COPIES) {
-      // A run for another floor has no copy yet. Its first holder then stands in for its writer.
-      if (!depotsTried && holders.size() + targets.size() > 0) {
-        depotsTried = true;
-        targets.addAll(
-            depotsFor(
-                request, holders.isEmpty() ? List.of(targets.getFirst().peer) : holders, avoid));
-        continue;
-      }
       Predicate<Member> eligible =
           member -> spread.onPeer(member.peer) == 0 && !avoid.contains(member.name());
       boolean beside = largeRun && holders.size() + targets.size() == 1;
@@ -211,18 +194,22 @@ public final class Placer {
                       ? 1
                       : 0,
                   Math.abs(spread.onSwitch(member.peer) - (beside ? 1 : 0)),
-                  load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0);
+                  (load == Member.Load.CHUNKS
+                          ? balance.avoided(member)
+                          : atDepots && !depots.includes(member))
+                      ? 1
+                      : 0);
       List<Member> nominees =
           beside
               ? members.sampleBeside(
                   holders.isEmpty() ? targets.getFirst().peer : holders.getFirst())
               : members.sampleMissed(
                   request.hasFloor() ? Stream.of(request.getFloor()) : spread.eachFloor());
-      Member known = depotsTried ? null : depots.firstHolderFor(writer);
-      Member target =
-          known != null && isFlawless(known, fits(request.getSize(), eligible), rank)
-              ? known
-              : choose(request.getSize(), nominees, eligible, rank, load);
+      if (atDepots && request.hasFloor()) {
+        nominees =
+            Stream.concat(nominees.stream(), depots.some(request.getFloor()).stream()).toList();
+      }
+      Member target = choose(request.getSize(), nominees, eligible, rank, load);
       if (target == null) {
         int lacking = COPIES - holders.size() - targets.size();
         Refused refusal = refusal(request, avoid, lacking);
@@ -231,17 +218,12 @@ public final class Placer {
         refusingUntil = loop.now() + REFUSING_MILLIS;
         throw refusal;
       }
-      if (!depotsTried) {
-        depots.noteFirstHolder(writer, target);
-      }
+
       charge(target, load);
       spread.add(target.peer);
       targets.add(target);
     }
-    if (largeRun) {
-      holders.forEach(holder -> depots.include(holder.name()));
-      targets.forEach(target -> depots.include(target.name()));
-    }
+
     return targets;
   }
 
@@ -265,13 +247,6 @@ public final class Placer {
         : members.zones.cost(spread, member, balance.overfull(member));
   }
 
-  private boolean isFlawless(Member member, Predicate<Member> fits, ToLongFunction<Member> rank) {
-    return member.reconciled
-        && !member.doubtful(loop.now())
-        && fits.test(member)
-        && rank.applyAsLong(member) == 0;
-  }
-
   private Set<String> failingFloors(Set<String> avoid) {
     Map<String, Integer> failures = new HashMap<>();
     avoid.stream()
@@ -280,13 +255,6 @@ public final class Placer {
         .forEach(peer -> failures.merge(peer.floor(), 1, Integer::sum));
     failures.values().removeIf(count -> count < FAILURES_PER_FLOOR);
     return failures.keySet();
-  }
-
-  private List<Member> depotsFor(Place request, List<PeerRecord> holders, Set<String> avoid) {
-    long now = loop.now();
-    Predicate<Member> willing = member -> !avoid.contains(member.name()) && !member.doubtful(now);
-    String floor = request.hasFloor() ? request.getFloor() : holders.getFirst().floor();
-    return depots.complete(holders, floor, request.getSize(), fits(request.getSize(), willing));
   }
 
   private @Nullable Member best(

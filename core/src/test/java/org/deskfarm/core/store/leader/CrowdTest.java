@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Locations;
-import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Purpose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,11 +70,10 @@ class CrowdTest {
 
   @Test
   void lastCopiesOfMapOutputGoToDepots() {
-    var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setSize(3_000_000).setCount(5);
     Set<FakePeer> depots = new HashSet<>();
-    for (int writer = 0; writer < 100; writer++) {
-      office.place(request.clearHolders().addHolders("" + writer)).forEach(depots::addAll);
-    }
+    new FakeShuffle(office, 1, 2e8)
+        .writeInTurns(100, 5, 3_000_000)
+        .forEach(holders -> depots.addAll(holders.subList(1, 3)));
     List<FakePeer> holders =
         office.peers.stream().filter(peer -> !depots.contains(peer)).limit(3).toList();
     IntStream.range(0, 100).forEach(_ -> office.store(Purpose.MAP_OUTPUT, holders));

@@ -5,12 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
@@ -92,94 +88,6 @@ class PlacementTest {
   }
 
   @Test
-  void aLargeFloorKeepsSmallMapOutputsOnAFewPeersAndSpreadsLargeOnes() {
-    var office = new FakeOffice(200, 4);
-    var request =
-        Place.newBuilder()
-            .setPurpose(Purpose.MAP_OUTPUT)
-            .setSize(3_000_000)
-            .setCount(5)
-            .addHolders("");
-    Set<List<FakePeer>> pairs = new HashSet<>();
-    for (int writer = 0; writer < 100; writer++) {
-      var own = Set.copyOf(office.place(request.setHolders(0, "" + writer)));
-      assertThat(own).hasSize(1);
-      pairs.addAll(own);
-    }
-    assertThat(pairs).hasSize(16);
-    assertThat(pairs.stream().flatMap(List::stream)).doesNotHaveDuplicates();
-    request.setSize(300_000_000).setCount(200);
-    assertThat(
-            Stream.of("1", "2", "3")
-                .flatMap(writer -> office.place(request.setHolders(0, writer)).stream())
-                .flatMap(List::stream)
-                .distinct())
-        .hasSizeGreaterThan(60);
-  }
-
-  @Test
-  void machinesWithManyPeersEachHaveOneDepot() {
-    var office = new FakeOffice(640, 4);
-    for (FakePeer peer : office.peers) {
-      peer.info = peer.info.toBuilder().setMachine("box" + Integer.parseInt(peer.name) / 8).build();
-      peer.join();
-    }
-    office.run(1_000);
-    var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setSize(3_000_000).setCount(1);
-    Map<FakePeer, Integer> runs = new HashMap<>();
-    for (int run = 0; run < 3_800; run++) {
-      request.clearHolders().addHolders("" + run * 4 % 320);
-      office.place(request).getFirst().forEach(depot -> runs.merge(depot, 1, Integer::sum));
-    }
-
-    assertThat(runs.keySet())
-        .extracting(depot -> depot.info.getMachine())
-        .hasSize(38)
-        .doesNotHaveDuplicates();
-  }
-
-  @Test
-  void writersLeaveDepotsThatFallBehindAndKeepToTheOthers() {
-    var office = new FakeOffice(200, 4);
-    var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setSize(3_000_000).setCount(1);
-    Map<List<FakePeer>, Integer> runs = new HashMap<>();
-    List<FakePeer> slow = office.place(request.addHolders("0")).getFirst();
-    for (int run = 0; run < 800; run++) {
-      List<FakePeer> pair = office.place(request.setHolders(0, "" + run % 40)).getFirst();
-      runs.merge(pair, 1, Integer::sum);
-      if (!pair.equals(slow)) {
-        List<FakePeer> holders = List.of(office.peer("" + run % 40), pair.get(0), pair.get(1));
-        office.leader().keepLive(office.store(Purpose.MAP_OUTPUT, holders), 3);
-      }
-      office.run(5);
-    }
-
-    assertThat(runs).hasSize(16);
-    assertThat(runs.get(slow)).isLessThan(800 / 16 / 2);
-  }
-
-  @Test
-  void aWriterKeepsToOneChainForItsRunsOnAnotherFloor() {
-    var office = new FakeOffice(200, 4);
-    var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setSize(3_000_000).setCount(10);
-
-    assertThat(Set.copyOf(office.place(request.setFloor("high")))).hasSize(1);
-  }
-
-  @Test
-  void aSmallJobsRunsKeepAwayFromALargeOnesDepots() {
-    var office = new FakeOffice(200, 4);
-    var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setSize(3_000_000).setCount(1);
-    Set<FakePeer> depots = new HashSet<>();
-    for (int run = 0; run < 400; run++) {
-      depots.addAll(office.place(request.clearHolders().addHolders("" + run % 40)).getFirst());
-    }
-    assertThat(office.place(request.setAvoidsDepots(true).setCount(20)))
-        .hasSize(20)
-        .allSatisfy(targets -> assertThat(targets).hasSize(2).doesNotContainAnyElementsOf(depots));
-  }
-
-  @Test
   void aLargeRunGoesFirstToItsWritersSwitchAndAlwaysToAnother() {
     var office = new FakeOffice(200, 4);
     var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setSize(300_000_000);
@@ -192,23 +100,6 @@ class PlacementTest {
       near += chain.getFirst().info.getSwitchName().equals(own) ? 1 : 0;
     }
     assertThat(near).isEqualTo(200);
-  }
-
-  @Test
-  void depotsThatOneWriterAvoidsAreNotOfferedToTheNext() {
-    var office = new FakeOffice(200, 4);
-    var request =
-        Place.newBuilder()
-            .setPurpose(Purpose.MAP_OUTPUT)
-            .setSize(3_000_000)
-            .setCount(1)
-            .addHolders("1");
-    List<FakePeer> slow = office.place(request).getFirst();
-    List<FakePeer> other =
-        office.place(request.addAvoid(slow.getFirst().name).setCount(3)).getFirst();
-
-    assertThat(other).doesNotContainAnyElementsOf(slow);
-    assertThat(office.place(request.clearAvoid().setHolders(0, "4"))).containsOnly(other);
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.deskfarm.lab.sim.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.deskfarm.format.wire.SubmitJob;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -113,9 +114,16 @@ class NeedlessRerunsTest {
                     == 2);
   }
 
+  /** The story needs a run whose holders don't have all the copies of a part, as in most seeds. */
   @Test
   void outputThatOnlyAFinishedBandNeededIsNotMadeAgain() {
-    var scene = new Scene(1, new Office.Plan(12, 2, 1, 40_000_000), 96);
+    assertThat(LongStream.rangeClosed(1, 10).anyMatch(NeedlessRerunsTest::loseAFinishedBandsRun))
+        .as("the story could be played")
+        .isTrue();
+  }
+
+  private static boolean loseAFinishedBandsRun(long seed) {
+    var scene = new Scene(seed, new Office.Plan(12, 2, 1, 40_000_000), 96);
     Office office = scene.office;
     office.runFor(120_000);
     long job = scene.submit(scene.job(Code.Kind.STEADY, 50, 12).setMaps(96).setPureMap(true));
@@ -137,7 +145,10 @@ class NeedlessRerunsTest {
                         .flatMap(part -> Books.objects(part).stream())
                         .noneMatch(chunk -> pcs.containsAll(office.contents.holders(chunk))))
             .findFirst()
-            .orElseThrow();
+            .orElse(List.of());
+    if (done.isEmpty()) {
+      return false;
+    }
 
     done.forEach(Pc::crash);
     office.runFor(10_000);
@@ -152,6 +163,7 @@ class NeedlessRerunsTest {
     assertThat(scene.awaitEnd(job).getFigures().getFinishedMapsRerun())
         .as("finished maps that ran again")
         .isZero();
+    return true;
   }
 
   /** Returns what wakes the run's holders. */

@@ -1,0 +1,41 @@
+# Shelves: writers choose their own holders
+
+## The problem
+
+A writer asked the leader where to put every one to four runs, and again after each failure. On 4,000 stand-ins that was 0.16 ms of the
+leader's 0.94 for each map, and with the leader frozen no run was stored. The leader also judged which pairs of depots were behind, from the age of
+outputs that had not won. That sign came late, and five rules kept writers from all moving at once ([slow-depots.md](slow-depots.md)). On 4,000 real peers stores took
+up to 16 s while cores idled.
+
+A floor of up to 32 peers had no depots, a larger one had 16 to 64 pairs, and runs over 60 MB had none. So small tests never ran the code of a large office.
+
+One slow disk held up every small query that ran on its PC. Its writer waited for its own copy without limit, and no other peer could see that.
+
+## What was built
+
+- **The leader gives each writer a list,** once for each job and floor: four pairs, and four other peers as successors. It sends another only when one of
+  them leaves, falls silent or fills, or the job's depots grow. The list holds under any leader.
+- **The writer fills a shelf:** up to 16 runs or 50 MB on one set of holders. It opens another when that is full, when a holder fails, or when its own writes
+  show that others would be much quicker. It asks the leader only if the list is used up, so refusals, waking and full disks work as before.
+- **One rule for the number of depots.** With p pairs, a pair stores B/p bytes and a reader makes p connections. If a connection costs as much as 400 kB, the sum
+  is least at p = √(B / 400 kB). That gives 8 pairs for 24 MB, 170 for 12 GB and every PC for a real night. A machine has one depot at most.
+- **A writer leaves itself.** Once the others have their copies, its own gets 0.3 s and twice their time. Then a third peer takes it, and the writer keeps none for 5 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Every writer gets the floor's whole list, and ranks it by hash | 2,000 contacts to each of 2,000 writers is 200 MB from the leader. Rejected by arithmetic |
+| The list is part of each order | It would repeat 600 bytes for each map, and tie the scheduler to the shuffle |
+| A ring of depots, and any two neighbours | Handles odd numbers, but a greedy reader needs about 0.6 of the ring and only 0.5 of fixed pairs. Pairs, with single depots as a fallback |
+| Several depots on one machine | They add connections, and no disk or port. Not built. **So the beds with 10 or 20 peers on a machine have about as many depots as before,** and gain only by the writers' choice |
+| Only the four pairs, with no successors | With nine seats frozen and one PC crashed out of 24, two of five seeds left every writer without holders |
+| A writer stays with its first pair while that keeps up | With few writers some depots got nothing. Each full shelf now moves on by one pair |
+| Partners merely on different switches | With three switches some depots took over twice the mean. Recruits now even out the switches; one can still take nearly twice |
+
+A wrong guess: that the cap of 64 pairs was what held back the 4,000 peers. They had 100 machines on a floor, and so 49 pairs.
+
+## What it gained
+
+In the full-size simulator with the Fleet's prices (`bench/predict`), whose machines are all alike, a calm job took 28.5 s against 28.7.
+With every seat frozen, all maps that were computing are stored (`ShelvesTest`); before, none was.

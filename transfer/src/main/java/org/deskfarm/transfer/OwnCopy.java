@@ -1,0 +1,82 @@
+package org.deskfarm.transfer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import org.deskfarm.core.transfer.PeerChooser;
+import org.deskfarm.format.object.DamagedObjectException;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.WriteOutcome;
+import org.deskfarm.net.PooledThread;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The copy that a writer keeps itself. No other peer sees how long that takes, so the writer judges
+ * its own disk, against the holders that it sends to. A sync can't be interrupted, so it runs on a
+ * thread that nobody need wait for.
+ */
+final class OwnCopy {
+  /** Once the others have their copies, it gets this long, and twice the time that they took. */
+  private static final long GRACE_NANOS = MILLISECONDS.toNanos(300);
+
+  private final PeerChooser peers;
+  private final String self;
+  private final long beganAt = System.nanoTime();
+  private final CountDownLatch ended = new CountDownLatch(1);
+  private volatile boolean wanted = true;
+  private volatile boolean slow;
+
+  // Published by the latch.
+  private WriteOutcome outcome;
+  private @Nullable DamagedObjectException damage;
+
+  OwnCopy(LocalStore local, PeerChooser peers, ObjectRef object, Path file) {
+    this.peers = peers;
+    self = local.identity().getPeer();
+    outcome = Chain.failure(self, "it could not keep its own copy");
+    PooledThread.execute(() -> keep(local, object, file));
+  }
+
+  /**
+   * To be called when the others are done. If it doesn't end soon after, this peer is a suspect.
+   */
+  boolean keepsUp() throws InterruptedException {
+    slow = !ended.await(GRACE_NANOS + 2 * (System.nanoTime() - beganAt), NANOSECONDS);
+    if (slow) {
+      peers.suspect(self);
+    }
+    return !slow;
+  }
+
+  WriteOutcome outcome() throws DamagedObjectException, InterruptedException {
+    ended.await();
+    if (damage != null) {
+      throw damage;
+    }
+    return outcome;
+  }
+
+  /** Unless it is held already, it leaves no trace. */
+  void abandon() {
+    wanted = false;
+  }
+
+  private void keep(LocalStore local, ObjectRef object, Path file) {
+    try {
+      local.adopt(object, file, () -> wanted);
+      outcome = WriteOutcome.newBuilder().addCopies(local.identity()).build();
+    } catch (DamagedObjectException e) {
+      damage = e;
+    } catch (IOException | InterruptedException e) {
+      outcome = Chain.failure(self, String.valueOf(e.getMessage()));
+    } finally {
+      if (slow) {
+        peers.suspect(self);
+      }
+      ended.countDown();
+    }
+  }
+}
