@@ -73,7 +73,7 @@ final class BareFoldersIT extends InOwnFolders {
       summary =
           "`sync --delete` moves an unmounted share's files to the trash if no sync has seen its"
               + " folder as a mount point, and an export has written about as much there as is"
-              + " missing.",
+              + " missing. Give `--marker` a file on each share.",
       failsWith = "the share's rows")
   void norDoesOneThatWasGivenAsMuchAsItsShareHad() throws Exception {
     file("export/bath/2023-03-01.csv", ROW);
@@ -86,6 +86,20 @@ final class BareFoldersIT extends InOwnFolders {
 
     assertThat(run("cat", "~/t")).as("the share's rows").contains("P7,915");
     assertThat(refusal).hasMessageContaining("Is it mounted?");
+  }
+
+  @Test
+  void butAMarkerShowsThatItsShareIsAway() throws Exception {
+    file("export/bath/2023-03-01.csv", ROW);
+    file("export/derby/2023-03-01.csv", "policy,premium\nP7,915\n");
+    file("export/derby/.mounted", "");
+    sync("--delete", "--marker=derby/.mounted");
+    Files.move(local("export/derby"), local("unmounted"));
+    file("export/derby/2023-03-02.csv", ROW);
+
+    assertThatThrownBy(() -> sync("--delete", "--marker=derby/.mounted"))
+        .hasMessageContaining("lacks the marker derby/.mounted");
+    assertAnswer("SELECT policy FROM '~/t' ORDER BY 1", "P1; P7");
   }
 
   @Test

@@ -28,6 +28,7 @@ final class Syncs {
         PutOptions.forFiles(CHUNK, true),
         missing,
         Set.of(),
+        Set.of(),
         false,
         false,
         SyncUnit.DAYS,

@@ -127,6 +127,36 @@ final class WholeDaysIT extends InOwnFolders {
   }
 
   @Test
+  void soIsOneThatIsCorrectedTooUnlessBothCount() throws Exception {
+    Path old = file("export/2023-03-01/claims.csv", ROW);
+    Path draft = file("export/2023-03-02/claims.csv", ROW);
+    sync();
+    Files.delete(old);
+    Files.delete(draft);
+    file("export/2023-03-02/claims_v2.csv", "policy,premium\nP1,650\n");
+    file("export/2023-03-03/claims.csv", ROW);
+
+    assertThatThrownBy(() -> sync()).hasMessageContainingAll("claims_v2.csv", "--keep-both");
+    assertAnswer("SELECT count(*), sum(premium) FROM '~/t'", "3,1920");
+    sync("--keep-both");
+    assertAnswer("SELECT count(*), sum(premium) FROM '~/t'", "4,2570");
+    sync("--verify");
+  }
+
+  @Test
+  void aDayThatIsWrittenAgainInFewerPartsIsNotDoubled() throws Exception {
+    file("export/2023-03-01/part-0.csv", ROW);
+    Path second = file("export/2023-03-01/part-1.csv", "policy,premium\nP2,85\n");
+    sync();
+    Files.delete(second);
+    sync();
+    file("export/2023-03-01/part-0.csv", ROW + "P2,85\n");
+
+    assertThatThrownBy(() -> sync()).hasMessageContaining("part-1.csv");
+    assertAnswer("SELECT count(*) FROM '~/t'", "2");
+  }
+
+  @Test
   void aFileThatIsGivenItsDateIsStoredOnce() throws Exception {
     Path current = file("export/current.csv", ROW);
     sync("--whole-days");

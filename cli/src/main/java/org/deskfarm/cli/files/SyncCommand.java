@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.text.Causes;
@@ -53,8 +54,22 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
   private List<String> mounted = new ArrayList<>();
 
   @Option(
+      names = "--marker",
+      paramLabel = "FILE",
+      description =
+          "Do nothing unless SOURCE has this file, which you keep on a share to show that it is"
+              + " mounted. May be repeated.")
+  private List<String> markers = new ArrayList<>();
+
+  @Option(
+      names = "--keep-both",
+      description = "Store a day's new or changed files, though SOURCE lacks a stored one of it.")
+  private boolean keepBoth;
+
+  @Option(
       names = "--whole-days",
-      description = "Refuse a day of SOURCE that lacks one of its stored files.")
+      description =
+          "Refuse a day of SOURCE that lacks one of its stored files, even if it gains none.")
   private boolean wholeDays;
 
   @Option(
@@ -98,7 +113,8 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
                 new SyncOptions(
                     storing.checked(true),
                     missing(),
-                    mountedFolders(),
+                    inSource("--mounted", mounted),
+                    inSource("--marker", markers),
                     verify,
                     unended,
                     together,
@@ -128,16 +144,21 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
   }
 
   private SyncOptions.Missing missing() {
-    require(!(delete && wholeDays), "give either --delete or --whole-days");
-    return delete
-        ? SyncOptions.Missing.DELETE
-        : wholeDays ? SyncOptions.Missing.KEEP_WHOLE_DAYS : SyncOptions.Missing.KEEP;
+    require(
+        Stream.of(delete, wholeDays, keepBoth).filter(given -> given).count() < 2,
+        "give only one of --delete, --whole-days and --keep-both");
+    if (delete) {
+      return SyncOptions.Missing.DELETE;
+    } else if (keepBoth) {
+      return SyncOptions.Missing.KEEP_BOTH;
+    }
+    return wholeDays ? SyncOptions.Missing.KEEP_WHOLE_DAYS : SyncOptions.Missing.KEEP;
   }
 
-  private Set<String> mountedFolders() {
-    require(!mounted.contains(""), "--mounted is empty");
-    return mounted.stream()
-        .map(folder -> Path.of(folder).normalize().toString().replace(File.separatorChar, '/'))
+  private Set<String> inSource(String option, List<String> names) {
+    require(!names.contains(""), option + " is empty");
+    return names.stream()
+        .map(name -> Path.of(name).normalize().toString().replace(File.separatorChar, '/'))
         .collect(Collectors.toSet());
   }
 

@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +84,31 @@ final class StoredTwins {
     }
   }
 
+  /** So it may if the file was corrected as well, or if the day was cut into fewer parts. */
+  void holdBackIfReworked(SyncStep step) throws IOException, InterruptedException {
+    for (SourceFile.Rereadable file : step.due) {
+      NamedFile lacked = step.isHeldBack() ? null : firstWithRows(plan.possibleForerunners(file));
+      if (lacked != null && sameAsStored(List.of(file)).isEmpty()) {
+        step.faults.putIfAbsent(
+            file.name(),
+            new IOException(
+                "%s is new or changed, and may repeat the rows of %s, which the source now lacks. If it takes that file's place, remove that with `deskfarm rm`; if both count, add --keep-both"
+                    .formatted(file.origin(), lacked.getPath())));
+      }
+    }
+  }
+
+  private @Nullable NamedFile firstWithRows(List<StampedFile> files)
+      throws IOException, InterruptedException {
+    for (StampedFile file : files) {
+      NamedFile now = opened().get(file.getName());
+      if (now != null && !isOnlyAHeader(now.getManifest())) {
+        return now;
+      }
+    }
+    return null;
+  }
+
   /** Any two exports of a day without business are alike, and no row can count twice. */
   private static boolean isOnlyAHeader(Manifest file) {
     FileVerdict verdict = file.getSummary().getVerdict();
@@ -93,8 +120,7 @@ final class StoredTwins {
   private Map<String, NamedFile> opened() throws IOException, InterruptedException {
     if (opened == null) {
       List<String> wanted =
-          plan.steps.values().stream()
-              .flatMap(this::toCompare)
+          Stream.concat(plan.steps.values().stream().flatMap(this::toCompare), forerunners())
               .map(name -> Paths.join(folder, name))
               .toList();
       String common = wanted.getFirst();
@@ -129,6 +155,15 @@ final class StoredTwins {
       files.addAll(open(Paths.join(above, part.getKey()), part.getValue()));
     }
     return files;
+  }
+
+  /** A day's files share one list, which is gone through once. */
+  private Stream<String> forerunners() {
+    Set<List<StampedFile>> lists = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (SyncStep step : plan.steps.values()) {
+      step.due.forEach(file -> lists.add(plan.possibleForerunners(file)));
+    }
+    return lists.stream().flatMap(List::stream).map(StampedFile::getName);
   }
 
   private Stream<String> toCompare(SyncStep step) {

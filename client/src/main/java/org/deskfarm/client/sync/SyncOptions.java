@@ -12,6 +12,7 @@ import org.deskfarm.format.Digests;
  *
  * @param mounted folders of the source, with "" for its top, that are known to be no {@link
  *     BareFolders}
+ * @param markers files of the source that are there only while their shares are mounted
  * @param verify files are compared byte for byte, whatever their stamps say
  * @param unended text that may be cut short is taken to be whole
  * @param settle for so long a file must have stayed as it is
@@ -20,6 +21,7 @@ public record SyncOptions(
     PutOptions put,
     Missing missing,
     Set<String> mounted,
+    Set<String> markers,
     boolean verify,
     boolean unended,
     SyncUnit together,
@@ -27,7 +29,10 @@ public record SyncOptions(
     Duration settle) {
   /** What becomes of a stored file that the source lacks. */
   public enum Missing {
+    /** It stays, but then its day takes no new or changed file, which may have the same rows. */
     KEEP,
+    /** It stays, beside whatever its day gains. */
+    KEEP_BOTH,
     /**
      * It is a fault if the source has another of its day, which may be the same under a new name.
      */

@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.deskfarm.client.put.SourceFile;
 import org.deskfarm.core.env.Refused;
@@ -43,6 +44,9 @@ final class SyncPlan {
   /** Of all parts: the data that stays in the store, though the source lacks it. */
   private final Map<Likeness, List<StampedFile>> leftBehind = new HashMap<>();
 
+  /** The same, by day. */
+  private final Map<Integer, List<StampedFile>> lackedByDay = new HashMap<>();
+
   private final StoredFolder stored;
   private final SyncOptions options;
 
@@ -59,6 +63,7 @@ final class SyncPlan {
     this.options = options;
     Set<String> composed = new HashSet<>();
     SourceListing listing = source.list();
+    requireMarkers(source, listing);
     skippedLinks = listing.skippedLinks;
     listing.faults.forEach(
         (name, why) -> {
@@ -119,6 +124,16 @@ final class SyncPlan {
     return files.values();
   }
 
+  private void requireMarkers(SyncSource source, SourceListing listing) throws IOException {
+    Set<String> absent = new TreeSet<>(options.markers());
+    listing.files.forEach(file -> absent.remove(file.name()));
+    if (!absent.isEmpty()) {
+      throw new IOException(
+          "%s lacks the marker %s, so nothing was synced. Is its share mounted?"
+              .formatted(source, String.join(" and ", absent)));
+    }
+  }
+
   /** Whether the source surely has nothing of this name. */
   boolean isGone(String name) {
     return !names.contains(name)
@@ -159,12 +174,23 @@ final class SyncPlan {
     } else {
       step.onlyStored.add(file);
       if (file.getSize() > 0 && isData(file.getName())) {
+        lackedByDay.computeIfAbsent(stored.dayOf(file.getName()), _ -> new ArrayList<>()).add(file);
         leftBehind
             .computeIfAbsent(
                 new Likeness(stepDayOf(file.getName()), file.getSize()), _ -> new ArrayList<>())
             .add(file);
       }
     }
+  }
+
+  /** The stored files of this one's day that the source lacks, and whose rows it may have now. */
+  List<StampedFile> possibleForerunners(SourceFile file) {
+    return options.missing() == SyncOptions.Missing.KEEP_BOTH
+            || lackedByDay.isEmpty()
+            || file.size() == 0
+            || !isData(file.name())
+        ? List.of()
+        : lackedByDay.getOrDefault(stored.dayOf(file.name()), List.of());
   }
 
   /** The stored files that this may be, renamed. Two days may well have equal bytes. */

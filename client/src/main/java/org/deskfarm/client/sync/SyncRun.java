@@ -64,6 +64,7 @@ public final class SyncRun {
       throws IOException, InterruptedException {
     for (SyncStep step : plan.steps.values()) {
       twins.holdBackIfRenamed(step);
+      twins.holdBackIfReworked(step);
     }
     List<List<SyncStep>> batches = SyncBatches.of(plan.steps.values());
     List<SourceFile.Rereadable> due = dueOf(batches.stream().flatMap(List::stream).toList());
