@@ -329,7 +329,7 @@ public final class Namespace {
 
   /** What others added to a guest's output would be his, to keep when he is no longer welcome. */
   static void checkNoGuests(Clearance.Spot above, Clearance clearance) {
-    if (above.audience().isGuest() && !clearance.governs(above.audience().owner())) {
+    if (above.audience().isGuest() && !above.audience().owner().equals(clearance.user.name())) {
       throw new Refused(
           FORBIDDEN,
           "%s is an output that belongs to %s, who alone may add to it"

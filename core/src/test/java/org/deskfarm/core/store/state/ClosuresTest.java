@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.StampedFile;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,13 +59,7 @@ final class ClosuresTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "it put /team out/a",
-    "it put /team/out a",
-    "it put /team/out/a",
-    "it sync /team out/a",
-    "it sync /team a"
-  })
+  @CsvSource({"it put /team out/a", "it put /team/out a", "it sync /team a"})
   void orIfAnAdministratorDoes(String correction) {
     store.run("ann share-write /team bob", "bob put /his a", "bob job /team/out /his");
     store.run("bob job /his/out /his", "bob rm /team/a", "bob mv /his/out/a /team/a", correction);
@@ -79,18 +71,19 @@ final class ClosuresTest {
     }
   }
 
-  @Test
-  @KnownBug(
-      slug = "admins_sync_goes_to_removed_guest",
-      rank = Rank.SECURITY,
-      summary =
-          "What an administrator's `sync` adds to a former guest's output is open to that guest,"
-              + " and to those with whom it was shared. Remove the output first.",
-      failsWith = "[bob]")
-  void norDoesASyncAddToTheOutputOfOneWhoIsShutOut() {
+  @ParameterizedTest
+  @CsvSource({
+    "it sync /team out/b",
+    "it sync /team out/a",
+    "it put /team/out/b",
+    "it put /team/out/a"
+  })
+  void butNotEvenAnAdministratorAddsToIt(String addition) {
     store.run("ann share-write /team bob", "bob put /his a", "bob job /team/out /his");
-    store.run("ann unshare /team bob", "it sync /team out/b");
-    assertThat(store.reads("bob", "/team/out/b")).as("bob").isFalse();
+    assertThat(store.refusal(addition)).contains("belongs to bob, who alone may add");
+    store.run("ann unshare /team bob");
+    assertThat(store.refusal(addition)).contains("belongs to bob, who alone may add");
+    assertThat(store.catalogue.exists("/team/out/b")).isFalse();
   }
 
   @ParameterizedTest
