@@ -19,7 +19,7 @@ from ._errors import ProgrammingError
 _MOST_BYTES = 100_000_000
 
 # The PCs need none of these installed. Each comes after those that it imports.
-_MODULES = ["cloudpickle.cloudpickle", "deskfarm._pandas_results", "deskfarm._results", "deskfarm._task"]
+_MODULES = [_task.CLOUDPICKLE, "deskfarm._pandas_results", "deskfarm._results", "deskfarm._task"]
 
 
 class Shipment:
@@ -57,5 +57,5 @@ def _runtime() -> dict[str, bytes]:
     for name in _MODULES:
         source = importlib.util.decode_source(Path(str(sys.modules[name].__file__)).read_bytes())
         code: types.CodeType = compile(source, f"<{name}>", "exec")
-        members[f"module/{name}"] = marshal.dumps(code)
+        members[f"module/{_task.shipped_name(name)}"] = marshal.dumps(code)
     return members

@@ -13,9 +13,15 @@ from typing import Any
 
 from . import _results
 
+CLOUDPICKLE = "cloudpickle.cloudpickle"
 RANDOM_MODULES = ["random", "numpy.random"]
 SAME_DRAWS = ("The function drew from a random generator that was made outside it, so every task"
               " would draw the same numbers. Make one inside it, as by default_rng(item).")
+
+
+def shipped_name(module: str) -> str:
+    """Under its own name, our copy of one module of cloudpickle would hide the PC's whole package."""
+    return "deskfarm._cloudpickle" if module == CLOUDPICKLE else module
 
 
 def global_generator(module: str) -> Any:
@@ -49,7 +55,12 @@ def register(dispatcher: Any, functions: dict[type, object]) -> None:
         dispatcher.register(kind, function)
 
 
-class _ShareUnpickler(pickle.Unpickler):
+class _Unpickler(pickle.Unpickler):
+    def find_class(self, module: str, name: str) -> Any:
+        return super().find_class(shipped_name(module), name)
+
+
+class _ShareUnpickler(_Unpickler):
     def __init__(self, share: bytes, common: list[object]) -> None:
         super().__init__(io.BytesIO(share))
         self._common = common
@@ -76,7 +87,7 @@ class Task:
 
     def __init__(self, shipment: zipfile.ZipFile) -> None:
         self._shipment = shipment
-        unpickler = pickle.Unpickler(io.BytesIO(shipment.read("call")))
+        unpickler = _Unpickler(io.BytesIO(shipment.read("call")))
         self._call, self._common, variables_of_items, rounding = unpickler.load()
         decimal.setcontext(rounding)
         for holder, variables in variables_of_items.items():

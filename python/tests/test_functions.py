@@ -230,6 +230,13 @@ class UnfitPcs(unittest.TestCase):
 
         self.assertEqual(farm.map(echo, ["whole"]), ["whole\n"])
 
+    def test_a_function_can_use_the_pcs_own_cloudpickle(self) -> None:
+        def doubled(n: int) -> object:
+            from cloudpickle import dumps  # type: ignore[import]
+            return pickle.loads(dumps(lambda: 2 * n))()
+
+        self.assertEqual(farm.map(doubled, [1, 2]), [2, 4])
+
     def test_the_pcs_need_only_what_the_function_uses(self) -> None:
         venv.create("bare", symlinks=True)
         bare = os.path.abspath("bare/bin/python")
