@@ -22,6 +22,17 @@ final class OrdinaryScriptsIT extends OnOneFarm {
   }
 
   @Test
+  void aScriptThatHasAnErrorOnEveryPcMustAllowIt() throws Exception {
+    String mapper = "--mapper=sh -c 'no-such-tool; cat'";
+
+    assertThat(mapOneLine("strict", mapper).expect(1).err())
+        .contains("no-such-tool: not found", "--allow errors");
+    mapOneLine("lenient", mapper, "--allow=errors").expect(0);
+
+    assertThat(farm.lines("/lenient.out")).hasSize(1);
+  }
+
+  @Test
   void aLargeShippedDatabaseCanBeRead() throws Exception {
     write(
         "make.py",

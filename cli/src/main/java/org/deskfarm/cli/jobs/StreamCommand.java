@@ -186,6 +186,7 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
         && commands.getReducerCount() + commands.getCombinerCount() > 0) {
       terminal().message("With 0 reducers only the mapper runs: no combiner, and no reducer.");
     }
+    PlainShell.warnings(job).forEach(terminal()::message);
     return local
         ? LocalTrial.run(terminal(), job, requireNonNullElse(sample, USUAL_SAMPLE))
         : submit(job, shipping);

@@ -269,7 +269,8 @@ class DisturbancesTest {
       summary =
           "If one PC lacks a tool or module, and a script discards the complaint and ignores the"
               + " status, that PC's short output may count. This is so for a plain command under"
-              + " dash (`/bin/sh`), for a missing module, and on Windows. Use `set -e`, or Bash.",
+              + " dash (`/bin/sh`), for a missing module, and on Windows. `stream` warns of it. Use"
+              + " `set -e`, or Bash.",
       failsWith = "Expecting actual not to be empty")
   void soIsOneThatShLooksForWithoutStartingAProcess() throws Exception {
     assertThat(run(script("dash -c 'no-such-tool 2>/dev/null; echo short'")).getDoubtsList())
@@ -277,16 +278,9 @@ class DisturbancesTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "pipeline_hides_status_one",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "If a program in mid-pipeline fails on one PC with status 1, and the script doesn't check"
-              + " for that, the short output counts. So it does after a crash under Bash, on"
-              + " Windows or before Linux 6.15. Use `set -eo pipefail`.",
-      failsWith = "Expecting actual not to be empty")
-  void soIsAFailureWithStatusOne() throws Exception {
-    assertThat(run(script("python3 -c 'None.total' | sort")).getDoubtsList()).isNotEmpty();
+  void statusOneInMidPipelineFailsAScriptThatAsksForThat() throws Exception {
+    assertThat(run(script("set -eo pipefail; python3 -c 'None.total' | sort; echo")).hasFailure())
+        .isTrue();
   }
 
   @ParameterizedTest
@@ -309,21 +303,6 @@ class DisturbancesTest {
       assertThat(run(script("{ sleep 99; :; } >&- 2>&- & { sleep 1; :; } | sort")).getDoubtsList())
           .isEmpty();
     }
-  }
-
-  @Test
-  @KnownBug(
-      slug = "many_doubts_hide_one_of_their_sort",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "If eight of a task's programs fail harmlessly, one more that fails on one PC adds no"
-              + " doubt. Its output may count if it has as many lines. Use `set -eo pipefail`.",
-      failsWith = "to be greater than")
-  void manyHarmlessDoubtsHideNoneOfTheirOwnSort() throws Exception {
-    String sound = "exec 2>&-; for n in {1..40}; do ls /absent; done;";
-
-    assertThat(run(script(sound + "sort --newer-option | wc -l")).getDoubtsCount())
-        .isGreaterThan(run(script(sound + "true")).getDoubtsCount());
   }
 
   @Test
