@@ -14,6 +14,8 @@ Some signs are surely the PC's doing. Others have two readings: "command not fou
 
 ## The leader's rule
 
+This was the rule until 0.6.0, which [compares no outputs](doubts.md).
+
 `SecondOpinions` drops a doubted output as it would an attempt that was given up, so the task prefers untried PCs. It believes one only if all of these hold.
 
 - The task has run before, and no PC has given it fewer doubts, or as many and more records. A PC that gives two different outputs shows that the task is random, and then length proves nothing.

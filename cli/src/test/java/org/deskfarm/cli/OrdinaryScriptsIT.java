@@ -25,9 +25,9 @@ final class OrdinaryScriptsIT extends OnOneFarm {
   void aScriptThatHasAnErrorOnEveryPcMustAllowIt() throws Exception {
     String mapper = "--mapper=sh -c 'no-such-tool; cat'";
 
-    assertThat(mapOneLine("strict", mapper).expect(1).err())
+    assertThat(mapOneLine("strict", "--name=strict", mapper).expect(1).err())
         .contains("no-such-tool: not found", "--allow errors");
-    mapOneLine("lenient", mapper, "--allow=errors").expect(0);
+    mapOneLine("lenient", "--allow=errors", mapper).expect(0);
 
     assertThat(farm.lines("/lenient.out")).hasSize(1);
   }

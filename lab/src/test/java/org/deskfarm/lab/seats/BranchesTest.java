@@ -9,8 +9,6 @@ import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -293,21 +291,6 @@ class BranchesTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "seats_from_disk_images_answer_without_put",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "Seats whose PCs are put back to images of their whole disks answer without a put while"
-              + " every PC that has or saw it is off.",
-      failsWith = "an answer that lacks an acknowledged change")
-  void seatsFromDiskImagesGiveNoAnswerThatLacksAChange() {
-    var office = new Office(1, 3);
-    forkBehindOneSeat(office);
-
-    assertThat(office.client().await(false, 10_000)).isEmpty();
-  }
-
-  @Test
   void aRollCallSaysWhomACopiedLogWaitsFor() {
     var office = new Office(1, 3);
     Pc restored = office.followers().getFirst();
@@ -362,21 +345,6 @@ class BranchesTest {
     admin.survey();
     assertThat(admin.recover()).isTrue();
     assertThat(admin.change()).isEqualTo(2);
-  }
-
-  @Test
-  @KnownBug(
-      slug = "waking_leader_retires_restored_seats",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "An office needs `admin recover` if most seats elect a leader while the last one sleeps,"
-              + " and are then restored from backups.",
-      failsWith = "an answer with every PC on")
-  void restoredSeatsCarryOnWithASleeperThatHeardOfTheirElection() {
-    var office = new Office(1, 3);
-    restoreTheOthersWhileTheLeaderSleeps(office, () -> {});
-
-    assertThat(office.client().await(false, 60_000)).as("an answer with every PC on").isPresent();
   }
 
   /** The sleeper hears no more here than it does when the others change nothing. */

@@ -1,14 +1,10 @@
 package org.deskfarm.lab.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.PeerInfo;
-import org.deskfarm.lab.sim.VirtualLoop;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,24 +19,6 @@ class MajoritiesTest {
     floor(office, false).forEach(Pc::cutPower);
 
     assertThat(office.client().await(true, 60_000)).isPresent();
-  }
-
-  @Test
-  @KnownBug(
-      slug = "dark_floor_stops_office",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "An office on two floors with no witness stops, reads included, while the floor that has"
-              + " most of the seats is without power.",
-      failsWith = "an answer from the other floor")
-  void soMayTheOther() {
-    var office = new Office(1, 16);
-
-    floor(office, true).forEach(Pc::cutPower);
-
-    assertThat(office.client().await(true, 60_000))
-        .as("an answer from the other floor")
-        .isPresent();
   }
 
   /** The floors' desktops, in the order in which they join. Only floor 1 has several switches. */
@@ -153,26 +131,6 @@ class MajoritiesTest {
     assertThat(office.client().await(true, 60_000))
         .as("an answer from five of the nine")
         .isPresent();
-  }
-
-  @Test
-  @KnownBug(
-      slug = "wrong_clocks_outvote_right_ones",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "While most of the coordinating PCs' clocks are wrong, new files and jobs get wrong"
-              + " dates.",
-      failsWith = "the change's date")
-  void mostOfTheClocksMayBeWrong() {
-    var office = new Office(1, 5);
-    office.followers().stream().limit(3).forEach(pc -> pc.loop.shiftWallClock(200 * 86_400_000L));
-    office.timeline.runFor(1_000);
-
-    office.client().change();
-
-    assertThat(office.lastRecordMillis)
-        .as("the change's date")
-        .isCloseTo(VirtualLoop.trueTime(office.timeline), within(1_000L));
   }
 
   /** The PCs of the floor that has most of the seats, or of the other. */

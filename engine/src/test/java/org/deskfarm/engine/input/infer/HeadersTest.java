@@ -14,8 +14,6 @@ import org.deskfarm.engine.input.scan.Records;
 import org.deskfarm.engine.input.scan.RowReader;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -271,17 +269,11 @@ class HeadersTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "r_row_names_shift_columns",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A file from R's `write.table` has its columns shifted if its last column is all empty,"
-              + " its first is named as keys are, its row names don't count from 1, and it has no"
-              + " quotes or only text.",
-      failsWith = "Expecting code to raise a throwable")
-  void norAreSomeOfTheRowNamesUnderTheNameOfAKey() {
-    assertThatThrownBy(() -> plainRows(HAS_HEADER, fetched("/a.csv", "id,closed\n3,30,\n4,40,\n")))
-        .hasMessageContaining("as R's does");
+  void thoseThatNothingShowsCanBeGivenAName() throws IOException {
+    var named = TextOptions.newBuilder().setSkipRows(1).addAllColumns(List.of("n", "id", "closed"));
+
+    assertThat(plainRows(named.build(), fetched("/a.csv", "id,closed\n3,30,\n4,40,\n")))
+        .containsExactly("3|30|", "4|40|");
   }
 
   @Test

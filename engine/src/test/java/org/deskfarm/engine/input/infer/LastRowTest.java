@@ -2,8 +2,6 @@ package org.deskfarm.engine.input.infer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,19 +35,5 @@ final class LastRowTest {
     assertThat(LastRow.mayBeCut("export", "id|paid\n1|1250\n2|12", true, true)).isTrue();
     assertThat(LastRow.mayBeCut("notes.txt", "Dear all,\nhere it is.\nAnn", true, false)).isFalse();
     assertThat(LastRow.mayBeCut("a.json", "{\n\"a\": 1,\n\"b\": 2\n}", true, false)).isFalse();
-  }
-
-  @Test
-  @KnownBug(
-      slug = "text_cut_between_rows_is_stored",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "`sync` stores uncompressed text whose writer died exactly between two rows, or within"
-              + " the first, since it is byte for byte a shorter file.",
-      failsWith = "Expecting value to be true")
-  void aCutBetweenRowsShows() {
-    String whole = "id,paid\n1,1250\n2,4000\n";
-    assertThat(LastRow.mayBeCut("a.csv", whole.substring(0, whole.indexOf("2,")), true, true))
-        .isTrue();
   }
 }

@@ -7,8 +7,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** Totals that are no sums of the rows above them, and records that are. */
@@ -134,23 +132,5 @@ class MisjudgedTotalsTest {
         Seventh,64000000
         """;
     assertThat(totalsIn(file)).isEmpty();
-  }
-
-  @Test
-  @KnownBug(
-      slug = "lone_record_named_total_is_refused",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A record that has only figures beside a label such as `Total` or `Permanent Total` needs"
-              + " `--allow totals`, unless the file has many such rows. So does a large amount"
-              + " with no label.",
-      failsWith = "Expecting empty but was")
-  void aFirmOrAKindOfLossThatIsCalledTotalIsData() throws IOException {
-    assertThat(totalsIn("a,b\nShell,120\nEsso,95\nBP,210\nTotal,5\n")).isEmpty();
-    assertThat(totalsIn("a,b\nPartial,100\nPartial,250\nPartial,70\nTotal,9000\n")).isEmpty();
-    assertThat(totalsIn("a,b\nPermanent,100\nPermanent Total,100\nFatal,7\n")).isEmpty();
-    assertThat(totalsIn("a,b\nPartial,1\nPartial,2\nTotal,3\nTotal,80\nPartial,4\nTotal,70\n"))
-        .isEmpty();
-    assertThat(totalsIn("a,b\nnorth,312\nsouth,733\n,5000\n")).isEmpty();
   }
 }

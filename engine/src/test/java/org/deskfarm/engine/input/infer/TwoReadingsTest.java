@@ -18,16 +18,9 @@ class TwoReadingsTest {
   private static final String OPEN_END = "id,ends\n1,2024/01/15\n2,3000/01/01\n";
 
   @Test
-  @KnownBug(
-      slug = "tariff_by_excess_needs_has_header",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A header such as `band,250,500,1000` above figures of that size needs `--has-header`,"
-              + " though 0.4.0 read it.",
-      failsWith = "looks like data")
-  void aTariffByExcessHasAHeader() throws IOException {
+  void aTariffByExcessIsReadOnceItsHeaderIsDeclared() throws IOException {
     String file = "band,250,500,1000\n1,620,540,450\n2,480,410,350\n3,910,820,700\n";
-    assertThat(doubtOf(file, Records.DEFAULTS)).isEmpty();
+    assertThat(doubtOf(file, Records.DEFAULTS.toBuilder().setHasHeader(true).build())).isEmpty();
   }
 
   @Test

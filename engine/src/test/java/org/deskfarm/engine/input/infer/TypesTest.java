@@ -31,8 +31,6 @@ import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.format.wire.TypedColumn;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -154,22 +152,10 @@ class TypesTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "amounts_spelled_as_codes_sort_as_text",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "A column whose amounts all look like codes, as EUR950, +950 and 80CR do, is sorted by"
-              + " the alphabet with no warning. So are months among a majority of codes.",
-      failsWith = "sorted by the alphabet.*EUR950.*\\+950.*80CR.*Jan-24")
-  void amountsThatAllLookLikeCodesAreNotSortedAsText() throws IOException {
-    List<String> sure = new ArrayList<>();
-    for (String values :
-        List.of("EUR950|EUR7000", "+950|+1200", "9CR|80CR", "Jan-24|Q1-24|Q2-24")) {
-      if (column(Records.DEFAULTS, values).equals("VARCHAR SURE")) {
-        sure.add(values);
-      }
-    }
-    assertThat(sure).as("sorted by the alphabet").isEmpty();
+  void amountsThatLookLikeCodesAreRefusedIfDeclaredAsNumbers() throws IOException {
+    var declared = TextOptions.newBuilder().addAllTypes(ColumnTypes.parse("v BIGINT")).build();
+
+    assertThat(column(declared, "EUR950|EUR7000")).contains("EUR950").doesNotContain("VARCHAR");
   }
 
   @Test

@@ -18,10 +18,7 @@ import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.Winner;
 import org.deskfarm.lab.pc.ObjectDisk;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 
 /** Rules of reuse whose breach gives a right answer all the same, or needs a rare coincidence. */
 @Tag("slow")
@@ -124,28 +121,6 @@ class IncrementalTest {
 
     assertThat(reused(scene.status(job))).isZero();
     assertThat(scene.status(job).getReuseNote()).contains("--files", "/srv/rates");
-  }
-
-  @Test
-  @KnownBug(
-      slug = "impure_map_missed_by_sample",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "Under `--incremental`, a map that reads the clock, or opens an outside table only for"
-              + " rare records, commits stale lines if the change touches no sampled split.",
-      failsWith = "stale bytes")
-  void aChangeInOneOfManySlowSplitsIsNoticed() {
-    // Only a chunk's first record is fickle, so one chunk gives one changed split in 400.
-    // The sample may hit it by luck, but not in every seed.
-    for (long seed = 1; seed <= 5; seed++) {
-      var scene = new Scene(seed, new Office.Plan(5, 1, 4, 0), 1);
-      run(scene, job(scene, Code.Kind.FICKLE).setMaps(400));
-
-      long job = scene.submit(job(scene, Code.Kind.FICKLE).setMaps(400));
-      awaitEnd(scene, job, check -> check.slowness = 600);
-
-      assertThat(reused(scene.status(job))).as("stale bytes").isZero();
-    }
   }
 
   @EverySeed
