@@ -144,6 +144,19 @@ final class WholeDaysIT extends InOwnFolders {
   }
 
   @Test
+  void anUndatedFileCountsAsLackingOnlyIfItCameFromASource() throws Exception {
+    Path rates = file("export/rates.csv", ROW);
+    sync();
+    run("put", file("own.csv", ROW + "P2,85\n"), "~/t/own.csv");
+    file("export/may.csv", "policy,premium\nP3,7\n");
+    sync();
+    Files.delete(rates);
+    file("export/rates_v2.csv", "policy,premium\nP1,650\n");
+
+    assertThatThrownBy(() -> sync()).hasMessageContainingAll("rates.csv", "--keep-both");
+  }
+
+  @Test
   void aDayThatIsWrittenAgainInFewerPartsIsNotDoubled() throws Exception {
     file("export/2023-03-01/part-0.csv", ROW);
     Path second = file("export/2023-03-01/part-1.csv", "policy,premium\nP2,85\n");

@@ -174,7 +174,12 @@ final class SyncPlan {
     } else {
       step.onlyStored.add(file);
       if (file.getSize() > 0 && isData(file.getName())) {
-        lackedByDay.computeIfAbsent(stored.dayOf(file.getName()), _ -> new ArrayList<>()).add(file);
+        int day = stored.dayOf(file.getName());
+        // What no sync has seen, such as a job's output in this folder, has only a date to tie it
+        // to the source.
+        if (file.getStamp() != 0 || day != Days.UNDATED) {
+          lackedByDay.computeIfAbsent(day, _ -> new ArrayList<>()).add(file);
+        }
         leftBehind
             .computeIfAbsent(
                 new Likeness(stepDayOf(file.getName()), file.getSize()), _ -> new ArrayList<>())
