@@ -78,7 +78,7 @@ final class LeaderLoop implements Loop {
 
   /** For a message or a record, at so many times the usual price. */
   void charge(int bytes, int times) {
-    spend(times * (NANOS_PER_MESSAGE + NANOS_PER_BYTE * bytes));
+    spend((double) times * (NANOS_PER_MESSAGE + NANOS_PER_BYTE * bytes));
     chargeSteps();
   }
 

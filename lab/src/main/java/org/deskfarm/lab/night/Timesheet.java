@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,14 +23,14 @@ final class Timesheet {
   private record Finished(NightPc pc, long began, long ended, String longestStep) {}
 
   /** By share, the seconds that had been used since the submit, and that had been on offer. */
-  private record Sample(double[] used, double[] offered) {}
+  private record Sample(Map<Share, Double> used, Map<Share, Double> offered) {}
 
   private final Site site;
   private final List<Finished> maps = new ArrayList<>();
   private final List<Finished> reduces = new ArrayList<>();
   private final List<Sample> samples = new ArrayList<>();
-  private final double[] used = new double[Share.values().length];
-  private final double[] offered = new double[used.length];
+  private final Map<Share, Double> used = new EnumMap<>(Share.class);
+  private final Map<Share, Double> offered = new EnumMap<>(Share.class);
   private double computedByEnded;
   private long begunAt;
 
@@ -98,9 +99,9 @@ final class Timesheet {
   private static Map<Share, Double> shares(Sample from, Sample to) {
     Map<Share, Double> shares = new EnumMap<>(Share.class);
     for (Share share : Share.values()) {
-      int at = share.ordinal();
-      double whole = to.offered[at] - from.offered[at];
-      shares.put(share, whole == 0 ? 0 : (to.used[at] - from.used[at]) / whole);
+      double whole = to.offered.getOrDefault(share, 0.0) - from.offered.getOrDefault(share, 0.0);
+      double part = to.used.getOrDefault(share, 0.0) - from.used.getOrDefault(share, 0.0);
+      shares.put(share, whole == 0 ? 0 : part / whole);
     }
     // It was sampled as all time in a task.
     shares.put(
@@ -142,7 +143,7 @@ final class Timesheet {
     lost.forEach(site.attempts::remove);
     sampleSlots();
     sampleResources();
-    samples.add(new Sample(used.clone(), offered.clone()));
+    samples.add(new Sample(new EnumMap<>(used), new EnumMap<>(offered)));
     site.timeline.after(SAMPLE_MILLIS, this::sample);
   }
 
@@ -158,7 +159,8 @@ final class Timesheet {
       storing[attempt.pc.number] |= attempt.stage == Stage.STORING;
       computed += attempt.computedSeconds();
     }
-    used[Share.COMPUTING.ordinal()] = computed;
+    used.put(Share.COMPUTING, computed);
+    int allSlots = 0;
     double seconds = SAMPLE_MILLIS / 1e3;
     for (NightPc pc : site.pcs) {
       if (pc.awake()) {
@@ -166,12 +168,13 @@ final class Timesheet {
         int busy = Math.min(slots, computing[pc.number]);
         Share rest =
             fetching[pc.number] ? Share.INPUT : storing[pc.number] ? Share.STORING : Share.IDLE;
-        used[Share.SLOWED.ordinal()] += busy * seconds;
-        used[rest.ordinal()] += (slots - busy) * seconds;
-        for (int share = 0; share <= Share.IDLE.ordinal(); share++) {
-          offered[share] += slots * seconds;
-        }
+        used.merge(Share.SLOWED, busy * seconds, Double::sum);
+        used.merge(rest, (slots - busy) * seconds, Double::sum);
+        allSlots += slots;
       }
+    }
+    for (Share share : EnumSet.range(Share.COMPUTING, Share.IDLE)) {
+      offered.merge(share, allSlots * seconds, Double::sum);
     }
   }
 
@@ -188,15 +191,15 @@ final class Timesheet {
       }
       ports += pc.portOut.carried() / pc.portOut.capacity();
       if (pc.awake()) {
-        offered[Share.CORES.ordinal()] += seconds;
-        offered[Share.DISKS.ordinal()] += pc.stores ? seconds : 0;
-        offered[Share.PORTS.ordinal()] += seconds;
+        offered.merge(Share.CORES, seconds, Double::sum);
+        offered.merge(Share.DISKS, pc.stores ? seconds : 0, Double::sum);
+        offered.merge(Share.PORTS, seconds, Double::sum);
       }
     }
-    used[Share.CORES.ordinal()] = cores;
-    used[Share.DISKS.ordinal()] = disks;
-    used[Share.PORTS.ordinal()] = ports;
-    used[Share.LEADER.ordinal()] = site.seat.loop.chargedNanos / 1e9;
-    offered[Share.LEADER.ordinal()] += seconds;
+    used.put(Share.CORES, cores);
+    used.put(Share.DISKS, disks);
+    used.put(Share.PORTS, ports);
+    used.put(Share.LEADER, site.seat.loop.chargedNanos / 1e9);
+    offered.merge(Share.LEADER, seconds, Double::sum);
   }
 }
