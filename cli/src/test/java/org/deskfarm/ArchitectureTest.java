@@ -15,6 +15,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +52,10 @@ class ArchitectureTest {
           coordinator node
           """
               .split("\\s+"));
+
+  /** The same. So a reader obeys its plan, and can't reach a guess. */
+  private static final List<String> INPUT_PACKAGES =
+      List.of("bytes", "values", "parquet", "scan", "feed", "infer.totals", "infer");
 
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
@@ -111,15 +116,7 @@ class ArchitectureTest {
 
   @Test
   void coresPackagesUseOnlyThoseBelowThem() {
-    assertThat(PRODUCT.that(resideInAPackage(packageOf("core"))))
-        .isNotEmpty()
-        .allSatisfy(
-            user -> {
-              assertThat(layer(user)).as("the layer of %s", user.getName()).isNotNegative();
-              assertThat(user.getDirectDependenciesFromSelf())
-                  .filteredOn(use -> layer(use.getTargetClass()) > layer(user))
-                  .isEmpty();
-            });
+    assertUseOnlyEarlier("core", CORE_PACKAGES);
   }
 
   @Test
@@ -132,6 +129,11 @@ class ArchitectureTest {
             resideInAPackage("..jobs.shuffle")
                 .and(not(nameMatching(".*\\.(RunExchange|Homes)(\\$.*)?"))))
         .check(PRODUCT);
+  }
+
+  @Test
+  void readersUseOnlyThePackagesBelowThem() {
+    assertUseOnlyEarlier("engine.input", INPUT_PACKAGES);
   }
 
   @Test
@@ -200,8 +202,21 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
-  private static int layer(JavaClass type) {
-    return CORE_PACKAGES.indexOf(type.getPackageName().replace("org.deskfarm.core.", ""));
+  private static void assertUseOnlyEarlier(String top, List<String> packages) {
+    ToIntFunction<JavaClass> layer =
+        type -> packages.indexOf(type.getPackageName().replace("org.deskfarm." + top + ".", ""));
+    assertThat(PRODUCT.that(resideInAPackage(packageOf(top))))
+        .isNotEmpty()
+        .allSatisfy(
+            user -> {
+              assertThat(layer.applyAsInt(user))
+                  .as("the layer of %s", user.getName())
+                  .isNotNegative();
+              assertThat(user.getDirectDependenciesFromSelf())
+                  .filteredOn(
+                      use -> layer.applyAsInt(use.getTargetClass()) > layer.applyAsInt(user))
+                  .isEmpty();
+            });
   }
 
   private static String packageOf(String module) {

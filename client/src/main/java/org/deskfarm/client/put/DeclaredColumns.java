@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import org.deskfarm.core.store.state.Days;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.engine.input.scan.RowReader;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.format.text.ColumnNames;
@@ -151,12 +152,20 @@ public final class DeclaredColumns {
     }
     try (InputStream bytes = file.open();
         var rows =
-            new RowReader(Source.ofStream(file.origin(), bytes, null, file.size()), reading)) {
-      add(file, rows.columnNames(), rows.startsWithRows());
+            Inference.rows(Source.ofStream(file.origin(), bytes, null, file.size()), reading)) {
+      add(file, rows.columnNames(), hasRows(rows));
       return true;
     } catch (IOException | TaskException _) {
       // It is named as a bad file when it is sent.
       return false;
+    }
+  }
+
+  private static boolean hasRows(RowReader rows) throws IOException {
+    try {
+      return rows.next();
+    } catch (TaskException doubtfulRow) {
+      return true;
     }
   }
 

@@ -12,6 +12,7 @@ import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.feed.TableFeed;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.ColumnDoubt;
@@ -41,7 +42,8 @@ final class ParquetDownload {
                   table,
                   table.getColumnsList(),
                   sources,
-                  new TaskContext(Runtime.getRuntime().maxMemory() / 2))) {
+                  new TaskContext(Runtime.getRuntime().maxMemory() / 2),
+                  new Inference())) {
         ParquetExport.write(DuckDbLibrary.load(), table.getColumnsList(), rows, draft.path());
         out.force(false);
       }

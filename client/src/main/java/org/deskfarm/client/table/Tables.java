@@ -21,6 +21,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.OpenedVersion;
 import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.engine.input.scan.Readers;
 import org.deskfarm.engine.input.scan.RowInput;
 import org.deskfarm.engine.input.scan.RowReader;
@@ -137,7 +138,8 @@ public final class Tables {
   /** A table's first rows, in the plain spellings of its types. NULL is empty. */
   public List<List<String>> head(TableSchema table, int count) throws IOException {
     List<List<String>> rows = new ArrayList<>();
-    var readers = new Readers(RecordKind.CSV_ROWS, TextOptions.getDefaultInstance());
+    var readers =
+        new Readers(RecordKind.CSV_ROWS, TextOptions.getDefaultInstance(), new Inference());
     try (RangeReader chunks = store.rangeReader()) {
       for (int next = 0; next < table.files().size() && rows.size() < count; next++) {
         TableSchema.TableFile file = table.files().get(next);

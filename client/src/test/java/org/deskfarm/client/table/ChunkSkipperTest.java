@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.input.bytes.FileBytes;
 import org.deskfarm.engine.input.feed.TableFeed;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.format.schema.ChunkRuns;
 import org.deskfarm.format.schema.IndexSections;
@@ -295,7 +296,8 @@ class ChunkSkipperTest {
             table,
             table.getColumnsList(),
             List.of(Source.ofBytes("/t", bytes)),
-            new TaskContext(0))) {
+            new TaskContext(0),
+            new Inference())) {
       runner.run(
           fragment,
           false,

@@ -12,6 +12,7 @@ import org.deskfarm.api.LineJob;
 import org.deskfarm.api.Row;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.engine.input.scan.LineReader;
 import org.deskfarm.engine.input.scan.Readers;
 import org.deskfarm.engine.input.scan.RecordInput;
@@ -51,7 +52,7 @@ final class MapRun {
     this.workload = workload;
     this.context = context;
     Program program = workload.getTask().getProgram();
-    readers = new Readers(program);
+    readers = new Readers(program, new Inference());
     columns = NamedColumns.of(loaded.job);
     threads = PartOutput.mayHaveThreads(workload);
     shares = SampleShare.of(workload.getTask().getMap(), Source.ofSplits(workload));

@@ -11,8 +11,9 @@ import org.deskfarm.api.Column;
 import org.deskfarm.api.Output;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.infer.Inference;
+import org.deskfarm.engine.input.infer.RowFilter;
 import org.deskfarm.engine.input.scan.Readers;
-import org.deskfarm.engine.input.scan.RowFilter;
 import org.deskfarm.engine.input.scan.RowInput;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.format.schema.FolderColumns;
@@ -39,7 +40,7 @@ public final class CsvExport {
   private int unnamedKept = Integer.MAX_VALUE;
 
   public CsvExport(TextOptions options, OutputStream stream) {
-    readers = new Readers(RecordKind.CSV_ROWS, options);
+    readers = new Readers(RecordKind.CSV_ROWS, options, new Inference());
     out = new Lines(stream);
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.input.feed.TableFeed;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.format.object.ChunkKeys;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.text.Cut;
@@ -108,7 +109,13 @@ final class StoredSources {
         source,
         (_, last) ->
             last == null
-                ? new TableFeed(table, source.getColumnsList(), List.of(split), extents, context)
+                ? new TableFeed(
+                    table,
+                    source.getColumnsList(),
+                    List.of(split),
+                    extents,
+                    context,
+                    new Inference())
                 : last.then(split, extents));
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.engine.input.scan.Readers;
 import org.deskfarm.engine.input.scan.RecordInput;
 import org.deskfarm.engine.input.scan.RecordReader;
@@ -87,7 +88,8 @@ record Portion(Source source, long skipped, long records, long start, long lengt
       Source source, Program program, long each, long first, long end, TaskContext context)
       throws IOException {
     List<Portion> portions = new ArrayList<>();
-    try (RecordInput reader = Readers.alone(source, program.getRecords(), program.getText())) {
+    try (RecordInput reader =
+        Readers.alone(source, program.getRecords(), program.getText(), new Inference())) {
       long offset = source.start();
       for (long at = 0; at < end; ) {
         long start = offset;

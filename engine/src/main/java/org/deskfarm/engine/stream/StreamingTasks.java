@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.engine.input.scan.Readers;
 import org.deskfarm.engine.output.PartWriter;
 import org.deskfarm.engine.process.LogTail;
@@ -68,7 +69,7 @@ public final class StreamingTasks {
       throw new TaskException(Blame.INPUT, String.valueOf(e.getMessage()), e);
     }
     this.shipped = shipped;
-    readers = new Readers(task.getProgram());
+    readers = new Readers(task.getProgram(), new Inference());
     shuffled = new ShuffledLines(settings);
     scripts = new Scripts(workload, settings, shipped, context, log);
   }

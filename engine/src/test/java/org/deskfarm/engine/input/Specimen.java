@@ -18,6 +18,7 @@ import org.deskfarm.engine.input.bytes.FileBytes;
 import org.deskfarm.engine.input.feed.FedRows;
 import org.deskfarm.engine.input.infer.ChunkIndexer;
 import org.deskfarm.engine.input.infer.FileSchema;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.engine.input.scan.LineReader;
 import org.deskfarm.engine.input.scan.Readers;
 import org.deskfarm.engine.input.scan.RowInput;
@@ -117,13 +118,20 @@ record Specimen(String path, byte[] content, TextOptions options) {
         "%s %s %s %d"
             .formatted(
                 hex(schema.columns()),
-                hex(schema.summary()),
+                hex(withoutShortcut(schema.summary())),
                 schema.problem(),
                 schema.emptyRows()));
     if (index != null) {
       out.append(hex(index.index()));
       index.filters().forEach(filter -> out.append(HexFormat.of().formatHex(filter)));
     }
+  }
+
+  /** It only spares readers some work, as their answers show. */
+  private static FileSummary withoutShortcut(FileSummary summary) {
+    return summary.hasVerdict()
+        ? summary.toBuilder().setVerdict(summary.getVerdict().toBuilder().clearPlainHead()).build()
+        : summary;
   }
 
   private static void survey(List<Source> splits, StringBuilder out) throws IOException {
@@ -135,7 +143,7 @@ record Specimen(String path, byte[] content, TextOptions options) {
 
   private static void script(List<Source> sources, TextOptions asked, StringBuilder out)
       throws IOException {
-    var readers = new Readers(RecordKind.CSV_ROWS, asked);
+    var readers = new Readers(RecordKind.CSV_ROWS, asked, new Inference());
     for (Source source : sources) {
       try (RowInput rows = readers.rowsWith(source, List.of())) {
         out.append(rows.columnNames()).append('\n');
@@ -151,7 +159,7 @@ record Specimen(String path, byte[] content, TextOptions options) {
   }
 
   private static void job(List<Source> sources, StringBuilder out) throws IOException {
-    var readers = new Readers(RecordKind.CSV_ROWS, NONE);
+    var readers = new Readers(RecordKind.CSV_ROWS, NONE, new Inference());
     for (Source source : sources) {
       try (RowInput rows = readers.rows(source, JOBS_COLUMNS)) {
         for (int row = 0; rows.next(); row++) {
@@ -183,7 +191,7 @@ record Specimen(String path, byte[] content, TextOptions options) {
   }
 
   private void lines(StringBuilder out) throws IOException {
-    var readers = new Readers(RecordKind.LINES, options);
+    var readers = new Readers(RecordKind.LINES, options, new Inference());
     try (LineReader lines = readers.lines(Source.ofBytes(path, content))) {
       while (lines.next()) {
         out.append(lines.lineNumber()).append(new String(lines.text().toByteArray(), ISO_8859_1));

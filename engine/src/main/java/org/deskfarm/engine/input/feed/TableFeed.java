@@ -12,6 +12,7 @@ import org.deskfarm.api.BadRecordException;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.scan.ParquetRows;
+import org.deskfarm.engine.input.scan.PlanMaker;
 import org.deskfarm.engine.input.scan.Readers;
 import org.deskfarm.engine.input.scan.RowInput;
 import org.deskfarm.engine.input.scan.RowReader;
@@ -57,12 +58,17 @@ public final class TableFeed implements BlockSource, Closeable {
       List<SqlColumn> columns,
       List<Split> splits,
       Map<Long, Extent> extents,
-      TaskContext context) {
-    this(table, columns, Source.ofSplits(splits, extents), context);
+      TaskContext context,
+      PlanMaker plans) {
+    this(table, columns, Source.ofSplits(splits, extents), context, plans);
   }
 
   public TableFeed(
-      QueryTable table, List<SqlColumn> columns, List<Source> sources, TaskContext context) {
+      QueryTable table,
+      List<SqlColumn> columns,
+      List<Source> sources,
+      TaskContext context,
+      PlanMaker plans) {
     this(
         table,
         columns,
@@ -74,7 +80,8 @@ public final class TableFeed implements BlockSource, Closeable {
                 .setStage(StageProgram.getDefaultInstance())
                 .setText(table.getForOutputs())
                 .setMemoryBytes(context.memoryBytes())
-                .build()));
+                .build(),
+            plans));
   }
 
   private TableFeed(
@@ -96,7 +103,7 @@ public final class TableFeed implements BlockSource, Closeable {
     List<Source> next = Source.ofSplits(List.of(split), extents);
     return split.getPath().equals(lastPath)
         ? new TableFeed(table, columns, next, context, readers)
-        : new TableFeed(table, columns, next, context);
+        : new TableFeed(table, columns, next, context, readers.plans);
   }
 
   /** Makes it give only about so small a part of each split. */

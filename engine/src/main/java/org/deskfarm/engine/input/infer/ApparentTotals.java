@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.input.infer.totals.TotalFinder;
-import org.deskfarm.engine.input.scan.Header;
 import org.deskfarm.engine.input.scan.RowSplitter;
 import org.deskfarm.engine.input.values.Currencies;
 import org.deskfarm.format.table.Table;

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.input.scan.RowReader;
 import org.deskfarm.engine.input.scan.TableRows;
+import org.deskfarm.engine.input.values.Padding;
 import org.deskfarm.format.schema.BloomFilters;
 import org.deskfarm.format.schema.IndexSections;
 import org.deskfarm.format.schema.ValueRange;
@@ -74,7 +75,7 @@ public final class ChunkIndexer {
 
   synchronized void start(RowReader reader, ColumnSurvey[] columns) {
     surveys = columns;
-    padded = reader.header.padded();
+    padded = reader.plan.padded();
     List<String> wanted = ColumnNames.withoutLayout(reader.options.getIndexColumnsList());
     // With signs for line breaks, a value isn't its bytes.
     filtered =
@@ -91,7 +92,7 @@ public final class ChunkIndexer {
   void add(RowReader row) {
     reach(row.lineNumber());
     for (int place : filtered) {
-      add(place, padded ? RowReader.withoutSpaces(row.rawField(place)) : row.rawField(place));
+      add(place, padded ? Padding.withoutSpaces(row.rawField(place)) : row.rawField(place));
     }
   }
 

@@ -39,8 +39,7 @@ public record Ending(String flaw, boolean certain) {
   public static final Ending HOLED =
       new Ending("it has a stretch of zero bytes, as an interrupted copy does", false);
 
-  /** Any page of 4 kB that was never written holds one such block, wherever the blocks begin. */
-  public static final byte[] HOLE = new byte[2048];
+  private static final byte[] HOLE = new byte[TextEdges.HOLE_BYTES];
 
   private static final Ending UNENDED =
       new Ending("its last row has no line break, and nothing shows it to be whole", false);

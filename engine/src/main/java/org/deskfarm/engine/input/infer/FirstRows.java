@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param trailingTabs each line ends with a tab that is no delimiter
  * @param doubt why no row can be read, should the file have any
  */
-public record FirstRows(
+record FirstRows(
     int start, long line, Dialect dialect, boolean trailingTabs, @Nullable String doubt) {
   private static final Pattern BLANK = Pattern.compile("[\\s,;|\"]*+");
   private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+\"");
@@ -32,10 +32,19 @@ public record FirstRows(
   /** The last is Hive's. */
   private static final String DELIMITERS = RecordScanner.DELIMITERS + "\u0001";
 
+  /** Of a file that starts with its header, and whose delimiter is known. */
+  static FirstRows plain(int delimiter, TextOptions options) {
+    return new FirstRows(0, 1, new Dialect((byte) delimiter, options.getQuoting()), false, null);
+  }
+
+  boolean isPlain() {
+    return start == 0 && line == 1 && !trailingTabs && doubt == null;
+  }
+
   /**
    * @param oldPart a job wrote the file, and noted only its columns
    */
-  public static FirstRows find(byte[] head, TextOptions options, boolean oldPart) {
+  static FirstRows find(byte[] head, TextOptions options, boolean oldPart) {
     if (options.hasOutput()) {
       return ofOutput(options);
     }

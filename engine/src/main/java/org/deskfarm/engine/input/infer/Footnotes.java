@@ -12,8 +12,8 @@ import org.deskfarm.format.text.Allowance;
  * Finds the notes under a table, which a spreadsheet pads to the width of its records. A note fills
  * only a cell or two, has no figure where records have them, and no record follows it.
  */
-public final class Footnotes {
-  public static final String DOUBT =
+final class Footnotes {
+  static final String DOUBT =
       "the row looks like a note under the table; put the file with --skip-prefix to leave it out,"
           + " or with --allow lookalikes if it is data";
 
@@ -21,6 +21,7 @@ public final class Footnotes {
   private static final int MOST_CELLS = 2;
 
   private final RowReader reader;
+  private final Header header;
   private final int mostCells;
   private final int[] figureColumns;
   private final List<Long> lines = new ArrayList<>();
@@ -32,10 +33,11 @@ public final class Footnotes {
 
   Footnotes(RowReader reader) {
     this.reader = reader;
+    header = FileChecks.of(reader).header;
     int width = reader.fieldCount();
     mostCells = Math.min(MOST_CELLS, width - 1);
     List<List<String>> records =
-        reader.header.sample().stream()
+        header.sample().stream()
             .filter(row -> row.size() >= width && filled(row) > mostCells)
             .toList();
     boolean wanted = !reader.options.hasOutput() && !Allowance.LOOKALIKES.isIn(reader.options);
@@ -53,7 +55,7 @@ public final class Footnotes {
       addRecords();
       return;
     }
-    List<String> row = reader.header.row(reader.splitter);
+    List<String> row = header.row(reader.splitter);
     List<String> amongFigures =
         IntStream.of(figureColumns)
             .filter(column -> !reader.rawField(column).isEmpty())

@@ -1,7 +1,6 @@
 package org.deskfarm.engine.input.infer;
 
 import org.deskfarm.api.Text;
-import org.deskfarm.engine.input.scan.Header;
 import org.deskfarm.engine.input.scan.RowSplitter;
 import org.deskfarm.format.table.Table;
 import org.deskfarm.format.wire.TextOptions;

@@ -9,7 +9,7 @@ import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a row that has the right number of fields, but may have been split in the wrong way. */
-public final class Guesses {
+final class Guesses {
   private final RowSplitter splitter;
   private final @Nullable String doubt;
 
@@ -19,7 +19,7 @@ public final class Guesses {
   /** A job's lines fit both with CSV's quotes and with quotes as text. */
   private final boolean quotesMayBeText;
 
-  public Guesses(FirstRows first, RowSplitter splitter, TextOptions options) {
+  Guesses(FirstRows first, RowSplitter splitter, TextOptions options) {
     this.splitter = splitter;
     doubt = first.doubt();
     tabsMayDelimit =
@@ -34,21 +34,21 @@ public final class Guesses {
                 || options.getDelimiter().equals(Delimiters.NONE));
   }
 
-  public boolean needWatching() {
+  boolean needWatching() {
     return doubt != null || tabsMayDelimit || quotesMayBeText;
   }
 
-  public boolean holdFor(Table table) {
+  boolean holdFor(Table table) {
     return doubt == null && !tabsMayDelimit && !(quotesMayBeText && table.mayHaveQuotes());
   }
 
-  public void requireOneDelimiter() {
+  void requireOneDelimiter() {
     if (doubt != null) {
       throw new BadRecordException(doubt);
     }
   }
 
-  public void checkRow() {
+  void checkRow() {
     requireOneDelimiter();
     for (int field = 0; field < splitter.fields(); field++) {
       boolean quoted = splitter.quotes(field) > 0;

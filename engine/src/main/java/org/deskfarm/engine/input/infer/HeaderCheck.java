@@ -5,14 +5,13 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.deskfarm.api.BadRecordException;
-import org.deskfarm.engine.input.scan.Header;
 import org.deskfarm.engine.input.values.MissingValues;
 
 /**
  * Refuses a first row that looks like data or like a title, for jobs that name no column by which
  * to know a header. It judges by the rows beneath: a name stands out from its column's values.
  */
-public final class HeaderCheck {
+final class HeaderCheck {
   /** Numbers, amounts, dates and times. */
   private static final Pattern FIGURE =
       Pattern.compile("[-+(\\p{Sc}\\h.]*+\\d(?:[-+\\d\\h.,:/'%)\\p{Sc}]|[eET](?=[-+\\d])|Z$)*+");
@@ -29,7 +28,7 @@ public final class HeaderCheck {
   /** What MapReduce calls its output, here and in Hadoop. It rarely has a header. */
   private static final Pattern PART_FILE = Pattern.compile("(?s).*[/\\\\]part(-[mr])?-\\d{5}");
 
-  public static final String NO_HEADER =
+  static final String NO_HEADER =
       "name its columns with --columns, or with --output-columns in the job that writes it; if the"
           + " row is a header, give --has-header";
 
@@ -42,7 +41,7 @@ public final class HeaderCheck {
   }
 
   /** False if the row passes only because nothing speaks against it. */
-  public static boolean proves(Header header, String path) {
+  static boolean proves(Header header, String path) {
     var check = new HeaderCheck(header);
     long standingOut =
         check.columns().filter(c -> standsOut(check.names.get(c), check.values(c, 0))).count();
@@ -56,12 +55,16 @@ public final class HeaderCheck {
       throw new BadRecordException(
           "the first row, %s, looks like data, not a header; %s"
               .formatted(header.shown(), NO_HEADER));
-    } else if (PART_FILE.matcher(path).matches()) {
+    } else if (isNamedAsOutput(path)) {
       throw new BadRecordException(
           "this looks like a job's output, and nothing shows that its first row, %s, is a header; %s"
               .formatted(header.shown(), NO_HEADER));
     }
     return false;
+  }
+
+  static boolean isNamedAsOutput(String path) {
+    return PART_FILE.matcher(path).matches();
   }
 
   /** Either the next row is more like a header, or columns that have values have no name. */
@@ -171,7 +174,7 @@ public final class HeaderCheck {
     return IDENTIFIER.matcher(value).matches() ? "@" : DIGITS.matcher(value).replaceAll("#");
   }
 
-  public static boolean isFigure(String value) {
+  static boolean isFigure(String value) {
     // Most values show what they are without the pattern.
     int plain = 0;
     while (plain < value.length() && isPlain(value.charAt(plain), plain == 0)) {
@@ -187,7 +190,7 @@ public final class HeaderCheck {
         || (!first && character >= '+' && character <= ':');
   }
 
-  public static boolean isNull(String value) {
+  static boolean isNull(String value) {
     return MissingValues.include(value);
   }
 }

@@ -3,7 +3,6 @@ package org.deskfarm.engine.input.infer;
 import java.util.List;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.engine.input.infer.totals.TotalFinder;
-import org.deskfarm.engine.input.scan.Header;
 import org.deskfarm.engine.input.scan.RowSplitter;
 import org.deskfarm.engine.input.scan.Window;
 import org.deskfarm.format.table.Table;

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
-import org.deskfarm.engine.input.scan.Header;
 import org.deskfarm.engine.input.scan.RowSplitter;
 import org.deskfarm.engine.input.scan.Window;
 import org.deskfarm.format.table.Cells;

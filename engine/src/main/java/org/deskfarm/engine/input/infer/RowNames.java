@@ -5,20 +5,19 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.deskfarm.engine.input.scan.Header;
 import org.deskfarm.engine.input.scan.RowSplitter;
 
 /**
  * Tells whether a file's first rows start with R's row names, which its header leaves out. If its
  * last column is empty too, they look like rows that end with a delimiter.
  */
-public final class RowNames {
-  public static final String UNNAMED_COLUMN =
+final class RowNames {
+  static final String UNNAMED_COLUMN =
       "If the header leaves a column unnamed, as R's does, give --skip-rows 1 and name them all"
           + " with --columns";
-  public static final String ADVICE =
+  static final String ADVICE =
       "If a delimiter ends each row, give --allow trailing. " + UNNAMED_COLUMN;
-  public static final String DOUBT = "each row has one field more than the header. " + ADVICE;
+  static final String DOUBT = "each row has one field more than the header. " + ADVICE;
 
   /** So many rows show enough. */
   private static final int MOST_ROWS = 1_000;
@@ -34,7 +33,7 @@ public final class RowNames {
   private boolean counting = true;
   private boolean otherValuesAreBare;
 
-  public void add(RowSplitter row) {
+  void add(RowSplitter row) {
     if (rows == MOST_ROWS) {
       return;
     }
@@ -53,7 +52,7 @@ public final class RowNames {
   }
 
   /** R numbers its rows unless they have names, and quotes either, though it quotes no figure. */
-  public boolean areLikely() {
+  boolean areLikely() {
     return unique && quoted == rows && (counting || otherValuesAreBare);
   }
 

@@ -8,11 +8,12 @@ import java.util.stream.IntStream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
-import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.scan.RecordInput;
 import org.deskfarm.engine.input.scan.RowReader;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.engine.input.scan.TableRows;
 import org.deskfarm.engine.input.scan.Window;
+import org.deskfarm.engine.input.values.Padding;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.schema.TextLeads;
 import org.deskfarm.format.schema.ValueRanges;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Reads all of a text file once, as a job would, for its types, its ranges and its verdict. Where
  * its rows are stored by column, only the columns that aren't text are decoded.
  */
-public final class TextJudge {
+final class TextJudge {
   /** A line of a million commas is no table, and would take a gigabyte to survey. */
   private static final int MOST_COLUMNS = 20_000;
 
@@ -42,6 +43,7 @@ public final class TextJudge {
   private static final int HEAP_PER_RECORD_BYTE = 100;
 
   private final RowReader reader;
+  private final FileChecks checks;
   private final int width;
   private final ColumnSurvey[] surveys;
   private final TotalSearch totals;
@@ -59,6 +61,7 @@ public final class TextJudge {
   private TextJudge(RowReader reader, boolean findsTypes, boolean isPart, ChunkIndexer indexer) {
     this.indexer = indexer;
     this.reader = reader;
+    checks = FileChecks.of(reader);
     width = reader.fieldCount();
     if (width > MOST_COLUMNS) {
       throw reader.blame(
@@ -80,14 +83,17 @@ public final class TextJudge {
     totals = new TotalSearch(reader, isPart);
     notes = new Footnotes(reader);
     rowNames =
-        reader.header.width() == width + 1 && !reader.header.declared() ? new RowNames() : null;
+        checks.header.width() == width + 1 && !checks.header.declared() ? new RowNames() : null;
     try {
-      evidence = reader.provesHeader(named) ? null : new HeaderEvidence(reader.header.namesAsRow());
-    } catch (TaskException e) {
+      evidence =
+          checks.provesHeader(named, reader.places)
+              ? null
+              : new HeaderEvidence(checks.header.namesAsRow());
+    } catch (BadRecordException e) {
       // A job that names its columns can still read it, and needs the verdict.
-      problem = e.getMessage();
+      problem = RecordInput.blame(reader.file(), checks.header.line(), e).getMessage();
     }
-    if (reader.header.undecoded()) {
+    if (checks.header.undecoded()) {
       problem = reader.file() + ": the header isn't UTF-8; put the file with its --encoding";
     }
   }
@@ -98,19 +104,19 @@ public final class TextJudge {
   }
 
   /** Null if the file is malformed. The caller's own reader will say where. */
-  public static @Nullable FileVerdict verdict(Source source, TextOptions options)
-      throws IOException {
+  static @Nullable FileVerdict verdict(Source source, TextOptions options) throws IOException {
     FileVerdict found =
         FileSchema.unlessMalformed(() -> judge(source, options, false, new ChunkIndexer()))
             .summary()
             .getVerdict();
-    return found.getDelimiter() == 0 ? null : found;
+    // That holds only for the file's own options.
+    return found.getDelimiter() == 0 ? null : found.toBuilder().clearPlainHead().build();
   }
 
   private static FileSchema judge(
       Source source, TextOptions options, boolean findsTypes, ChunkIndexer indexer)
       throws IOException {
-    try (var reader = new RowReader(source.beingJudged(), options)) {
+    try (var reader = Inference.rows(source.beingJudged(), options)) {
       reader.window.mostRecordBytes =
           Math.clamp(
               Runtime.getRuntime().maxMemory() / HEAP_PER_RECORD_BYTE,
@@ -149,7 +155,7 @@ public final class TextJudge {
       throw reader.blame(e);
     }
     if (evidence != null) {
-      evidence.add(place -> RowReader.withoutSpaces(reader.rawField(place)));
+      evidence.add(place -> Padding.withoutSpaces(reader.rawField(place)));
     }
     if (rowNames != null) {
       rowNames.add(reader.splitter);
@@ -171,7 +177,7 @@ public final class TextJudge {
     if (evidence != null && !evidence.isSettled()) {
       for (int row = 0; row < count; row++) {
         table.moveTo(row);
-        evidence.add(place -> RowReader.withoutSpaces(table.rawField(place)));
+        evidence.add(place -> Padding.withoutSpaces(table.rawField(place)));
       }
     }
     totals.add(table);
@@ -270,6 +276,19 @@ public final class TextJudge {
     }
   }
 
+  private boolean hasPlainHead() {
+    try {
+      // Only a column of --types may have proved the header, and a job needn't name that.
+      return checks.found.first().isPlain()
+          && checks.header.isPlain()
+          && (reader.options.getTypesCount() == 0
+              || evidence != null
+              || checks.provesHeader(List.of(), reader.places));
+    } catch (BadRecordException refused) {
+      return false;
+    }
+  }
+
   private FileSchema finish() {
     indexer.finish();
     FileVerdict.Builder verdict =
@@ -277,12 +296,13 @@ public final class TextJudge {
             .finish()
             .addAllNoteLines(notes.lines())
             .setDelimiter(reader.splitter.dialect.delimiter())
-            .setBodyLine(Math.toIntExact(reader.header.bodyLine()))
+            .setBodyLine(Math.toIntExact(checks.header.bodyLine()))
             .setHeaderUnproven(evidence != null && !evidence.proves())
-            .setRowNames(rowNames != null && rowNames.arePossible(reader.header));
+            .setRowNames(rowNames != null && rowNames.arePossible(checks.header));
     if (problem == null && verdict.getRowNames() && !Allowance.TRAILING.isIn(reader.options)) {
       problem = reader.file() + ": " + RowNames.DOUBT;
     }
+    verdict.setPlainHead(problem == null && !verdict.getHeaderUnproven() && hasPlainHead());
     FileSummary.Builder summary = FileSummary.newBuilder().setVerdict(verdict);
     var columns = ColumnList.newBuilder();
     if (problem == null) {
@@ -298,6 +318,6 @@ public final class TextJudge {
           TextLeads.pack(Arrays.stream(surveys).mapToLong(each -> each.textLead(rows)), rows));
     }
     return new FileSchema(
-        columns.build(), summary.build(), problem, reader.emptyRows(), totals.sums());
+        columns.build(), summary.build(), problem, checks.filter.emptyRows(), totals.sums());
   }
 }

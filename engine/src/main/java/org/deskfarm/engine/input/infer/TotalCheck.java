@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
-import org.deskfarm.engine.input.scan.Header;
 import org.deskfarm.engine.input.scan.RowSplitter;
 import org.deskfarm.engine.input.scan.Window;
 import org.deskfarm.format.table.Table;
@@ -15,7 +14,7 @@ import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps totals from being read as records. */
-public interface TotalCheck {
+interface TotalCheck {
   /** By the file's verdict, if it has one. */
   static TotalCheck of(
       @Nullable FileVerdict verdict,

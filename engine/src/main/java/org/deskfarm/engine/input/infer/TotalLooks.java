@@ -9,8 +9,6 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.api.Text;
-import org.deskfarm.engine.input.scan.Header;
-import org.deskfarm.engine.input.scan.RowFilter;
 import org.deskfarm.engine.input.scan.RowSplitter;
 import org.deskfarm.engine.input.scan.Window;
 import org.deskfarm.engine.input.values.Currencies;

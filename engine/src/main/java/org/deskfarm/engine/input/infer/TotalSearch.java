@@ -166,7 +166,10 @@ final class TotalSearch implements TotalFinder.RowTexts {
     List<Long> sums =
         finder.finish(rowsKept > 1 ? beforeLast : null, hasLast ? last : null, lastFigures);
     List<Long> lines =
-        Stream.concat(sums.stream(), reader.totals.noted().stream()).distinct().sorted().toList();
+        Stream.concat(sums.stream(), FileChecks.of(reader).totals.noted().stream())
+            .distinct()
+            .sorted()
+            .toList();
     var verdict =
         FileVerdict.newBuilder()
             .addAllTotalLines(lines.subList(0, Math.min(lines.size(), TotalFinder.MOST_TOTALS)))
@@ -222,7 +225,7 @@ final class TotalSearch implements TotalFinder.RowTexts {
     var comma = new Numbers(",");
     var point = new Numbers(".");
     int votes =
-        reader.header.sample().stream()
+        FileChecks.of(reader).header.sample().stream()
             .flatMap(List::stream)
             .filter(value -> value.indexOf('.') >= 0 || value.indexOf(',') >= 0)
             .map(Text::of)

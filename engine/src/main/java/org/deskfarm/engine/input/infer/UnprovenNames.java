@@ -5,20 +5,19 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
-import org.deskfarm.engine.input.scan.Header;
 import org.deskfarm.engine.input.scan.RowSplitter;
 
 /**
  * The names of a header that nothing showed to be one. If one comes back as a value of its own
  * column, however far down, the first row looks like data.
  */
-public final class UnprovenNames {
+final class UnprovenNames {
   private final Header header;
   private final List<Text> names;
   private final int[] places;
   private final Text value = new Text();
 
-  public UnprovenNames(Header header) {
+  UnprovenNames(Header header) {
     this.header = header;
     names = header.names().stream().map(Text::of).toList();
     // Any long list of words has "word" in it, so a name in lower case proves nothing.
@@ -30,11 +29,11 @@ public final class UnprovenNames {
     return !name.equals(name.toLowerCase(Locale.ROOT));
   }
 
-  public boolean needWatching() {
+  boolean needWatching() {
     return places.length > 0;
   }
 
-  public void check(RowSplitter row) {
+  void check(RowSplitter row) {
     for (int place : places) {
       if (place < row.fields() && row.value(place, value).equals(names.get(place))) {
         throw new BadRecordException(

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.deskfarm.engine.input.scan.Header;
 import org.deskfarm.engine.input.scan.NullWords;
 import org.deskfarm.engine.input.values.SpelledNumber;
 
@@ -13,7 +12,7 @@ import org.deskfarm.engine.input.values.SpelledNumber;
  * What a file's first rows show of its columns, and so which rows don't belong among them. Every
  * split has those rows, so all judge alike.
  */
-public final class UsualValues {
+final class UsualValues {
   /** Fewer rows show nothing. */
   private static final int LEAST_ROWS = 2;
 
@@ -32,7 +31,7 @@ public final class UsualValues {
   private final int width;
   private final NullWords nullWords;
 
-  public UsualValues(Header header) {
+  UsualValues(Header header) {
     names = header.names();
     width = names.size();
     nullWords = header.nullWords();
@@ -43,7 +42,7 @@ public final class UsualValues {
    * Whether the first row has nothing but words or dashes above columns of figures, as units are. A
    * spreadsheet's error stands for a figure, and so does a code that is alone in its row.
    */
-  public boolean startsWithUnits() {
+  boolean startsWithUnits() {
     if (rows.size() <= LEAST_ROWS) {
       return false;
     }
@@ -66,7 +65,7 @@ public final class UsualValues {
    * Whether the first row has several words above figures or codes. One alone may stand for a value
    * that isn't known yet, and so may any above codes if the row has amounts.
    */
-  public boolean startsWithNames() {
+  boolean startsWithNames() {
     if (rows.size() <= LEAST_ROWS) {
       return false;
     }
@@ -112,7 +111,7 @@ public final class UsualValues {
    * Whether the first row's figures are years or ages that name their columns. Then the header
    * leaves a column without a name of its own, or only this row lacks its first value.
    */
-  public boolean startsWithPeriods() {
+  boolean startsWithPeriods() {
     if (rows.size() < LEAST_ROWS) {
       return false;
     }
@@ -146,7 +145,7 @@ public final class UsualValues {
    * How many rows pandas's header has if its columns have levels, or else 0. The first repeats its
    * names, and the last names only the index.
    */
-  public int rowsOfLevelledHeader() {
+  int rowsOfLevelledHeader() {
     List<String> named = names.stream().filter(name -> !name.isEmpty()).toList();
     if (Set.copyOf(named).size() == named.size() || !names.getFirst().isEmpty()) {
       return 0;
@@ -249,10 +248,10 @@ public final class UsualValues {
    *
    * @param column of the quoted value, whose lines they are
    */
-  public boolean areWholeRows(List<String> lines, int column) {
+  boolean areWholeRows(List<String> lines, int column) {
     boolean anyFigure = false;
     for (int line = 0; line < lines.size(); line++) {
-      List<String> values = nullWords.respell(List.of(lines.get(line).split(",", -1)));
+      List<String> values = Header.respell(nullWords, List.of(lines.get(line).split(",", -1)));
       int first = line == 0 ? column : 0;
       if (first + values.size() != (line == lines.size() - 1 ? column + 1 : width)) {
         return false;

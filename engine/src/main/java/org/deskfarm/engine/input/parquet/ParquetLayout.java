@@ -8,11 +8,16 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.bytes.FileBytes;
-import org.deskfarm.engine.input.scan.Source;
+import org.deskfarm.format.text.FileKind;
 
 /** Where a put cuts a Parquet file, so that a map finds whole row groups in its own chunks. */
 public final class ParquetLayout {
   private ParquetLayout() {}
+
+  public static boolean isParquet(FileBytes file) throws IOException {
+    byte[] start = file.read(0, (int) Math.min(file.size(), FileKind.SIGNATURE_BYTES));
+    return FileKind.of(start, start.length) == FileKind.PARQUET;
+  }
 
   /**
    * The starts of runs of row groups, each of one group or of no more than a chunk, and then that
@@ -20,7 +25,7 @@ public final class ParquetLayout {
    */
   public static List<Long> cuts(FileBytes bytes, int chunkSize) throws IOException {
     long size = bytes.size();
-    if (size <= chunkSize || !Source.isParquet(bytes)) {
+    if (size <= chunkSize || !isParquet(bytes)) {
       return List.of();
     }
     try (var parquet = new ParquetFile("", bytes)) {

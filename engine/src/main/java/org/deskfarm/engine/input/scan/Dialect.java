@@ -8,7 +8,7 @@ public record Dialect(byte delimiter, Quoting quoting) {
   /** No byte has this value. */
   private static final int NO_QUOTE = 0x100;
 
-  Marker marker() {
+  public Marker marker() {
     return quoting == Quoting.UNQUOTED
         ? Marker.forUnquotedRows(delimiter)
         : Marker.forRows(delimiter);
@@ -20,7 +20,7 @@ public record Dialect(byte delimiter, Quoting quoting) {
   }
 
   /** Many exports quote nothing, and the user has not said that this one does. */
-  boolean mayHaveStrayQuotes() {
+  public boolean mayHaveStrayQuotes() {
     return quoting == Quoting.UNDECLARED;
   }
 }

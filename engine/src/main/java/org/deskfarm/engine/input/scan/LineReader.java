@@ -20,7 +20,7 @@ public final class LineReader extends RecordReader implements Line {
 
   /** Reads one source alone. */
   public LineReader(Source source, TextOptions options) throws IOException {
-    this(source, new Readers(RecordKind.LINES, options));
+    this(source, new Readers(RecordKind.LINES, options, PlanMaker.DECLARED));
   }
 
   LineReader(Source source, Readers readers) throws IOException {

@@ -66,7 +66,7 @@ public final class ParquetRows implements RowInput {
     indexes = file.indexes();
     storedColumns = file.names().size();
     names = Stream.concat(file.names().stream(), indexes.stream().map(RangeIndex::name)).toList();
-    places = new Places(Header.of(names));
+    places = new Places(names);
     columns = new ParquetValues[names.size()];
     options = readers.optionsOf(source);
     withheldMark = readers.withheldFrom(source).getDecimalMark();

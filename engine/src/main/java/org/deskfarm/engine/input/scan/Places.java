@@ -1,27 +1,38 @@
 package org.deskfarm.engine.input.scan;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.format.text.ColumnNames;
 
 /** Where each column is in one file. An exact name comes before one in other case or spacing. */
-final class Places {
+public final class Places {
+  private static final int NAMES_SHOWN = 30;
   private static final int MISSING = -1;
   private static final int REPEATED = -2;
 
-  private final Header header;
+  private final List<String> names;
+  private final Supplier<String> description;
   private final Map<String, Integer> exact = new HashMap<>();
   private final Map<String, Integer> loose = new HashMap<>();
   private final Map<String, Integer> bare = new HashMap<>();
   private int[] byId;
 
-  Places(Header header) {
-    this.header = header;
-    for (int place = 0; place < header.names().size(); place++) {
-      String name = header.names().get(place);
+  /** Of a file that names its columns apart from its rows. */
+  Places(List<String> names) {
+    this(names, () -> describeDeclared(names));
+  }
+
+  Places(List<String> names, Supplier<String> description) {
+    this.names = names;
+    this.description = description;
+    for (int place = 0; place < names.size(); place++) {
+      String name = names.get(place);
       exact.merge(name, place, (_, _) -> REPEATED);
       loose.merge(loosely(name), place, (_, _) -> REPEATED);
       bare.merge(ColumnNames.withoutLayout(name), place, (_, _) -> REPEATED);
@@ -30,12 +41,23 @@ final class Places {
     byId = findAll();
   }
 
-  int of(Column column) {
+  public static String shown(List<String> names) {
+    return names.stream()
+        .limit(NAMES_SHOWN)
+        .map(BadRecordException::quote)
+        .collect(Collectors.joining(", ", "", names.size() > NAMES_SHOWN ? ", ..." : ""));
+  }
+
+  public static String describeDeclared(List<String> names) {
+    return "the columns that were declared for the file are " + shown(names);
+  }
+
+  public int of(Column column) {
     int id = column.id();
     return id < byId.length && byId[id] >= 0 ? byId[id] : findLate(column);
   }
 
-  boolean has(Column column) {
+  public boolean has(Column column) {
     return lookUp(column) != MISSING;
   }
 
@@ -49,7 +71,7 @@ final class Places {
         (place == MISSING ? "there is no column " : "there is more than one column ")
             + name
             + "; "
-            + header.describe());
+            + description.get());
   }
 
   private int lookUp(Column column) {
@@ -69,9 +91,7 @@ final class Places {
       return place;
     }
     place = bare.getOrDefault(ColumnNames.withoutLayout(name), MISSING);
-    return place >= 0 && ColumnNames.differBySign(name, header.names().get(place))
-        ? MISSING
-        : place;
+    return place >= 0 && ColumnNames.differBySign(name, names.get(place)) ? MISSING : place;
   }
 
   private static String loosely(String name) {

@@ -35,17 +35,19 @@ public final class Readers {
   private final InputAgreement wholeFilesOfLines = new InputAgreement(RecordKind.LINES);
 
   private final Map<String, Dates> dates = new HashMap<>();
+  public final PlanMaker plans;
   @Nullable ParquetFile lastParquet;
 
   /** For reading outside a task. */
-  public Readers(RecordKind records, TextOptions jobOptions) {
-    this(records, jobOptions, 0, false, false);
+  public Readers(RecordKind records, TextOptions jobOptions, PlanMaker plans) {
+    this(records, jobOptions, plans, 0, false, false);
   }
 
-  public Readers(Program program) {
+  public Readers(Program program, PlanMaker plans) {
     this(
         program.getRecords(),
         program.getText(),
+        plans,
         program.getMemoryBytes(),
         program.hasStreaming(),
         program.hasStage());
@@ -54,9 +56,11 @@ public final class Readers {
   private Readers(
       RecordKind records,
       TextOptions jobOptions,
+      PlanMaker plans,
       long memoryBytes,
       boolean feedsScript,
       boolean ofQuery) {
+    this.plans = plans;
     this.ofQuery = ofQuery;
     this.feedsScript = feedsScript;
     this.memoryBytes = memoryBytes > 0 ? memoryBytes : Runtime.getRuntime().maxMemory();
@@ -102,9 +106,9 @@ public final class Readers {
   }
 
   /** For counting records: the header is taken unseen. */
-  public static RecordInput alone(Source source, RecordKind kind, TextOptions options)
-      throws IOException {
-    var readers = new Readers(kind, options);
+  public static RecordInput alone(
+      Source source, RecordKind kind, TextOptions options, PlanMaker plans) throws IOException {
+    var readers = new Readers(kind, options, plans);
     return kind == RecordKind.CSV_ROWS ? readers.open(source, _ -> {}) : readers.lines(source);
   }
 

@@ -25,7 +25,11 @@ public interface RecordInput extends InputRecord, Closeable {
 
   /** The failure of a task that found the current record malformed. */
   default TaskException blame(BadRecordException cause) {
+    return blame(file(), lineNumber(), cause);
+  }
+
+  static TaskException blame(String file, long line, BadRecordException cause) {
     return new TaskException(
-        Blame.INPUT, RecordReader.location(this) + ": " + cause.getMessage(), cause);
+        Blame.INPUT, file + ", line " + line + ": " + cause.getMessage(), cause);
   }
 }

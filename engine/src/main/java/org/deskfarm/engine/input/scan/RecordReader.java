@@ -40,6 +40,21 @@ public abstract sealed class RecordReader implements RecordInput permits LineRea
       return new Opened(source, readers, options, span, counted, content.withoutTrailingTabs());
     }
 
+    ReadingPlan plan() throws IOException {
+      try {
+        return readers.plans.plan(source, content.head(), options, readers.withheldFrom(source));
+      } catch (IOException | RuntimeException e) {
+        close();
+        throw e;
+      }
+    }
+
+    void close() throws IOException {
+      try (var _ = span.bytes()) {
+        content.bytes().close();
+      }
+    }
+
     static Opened of(Source source, RecordKind kind, Readers readers) throws IOException {
       TextOptions options = readers.optionsOf(source);
       Source.Span span = source.open(kind);
@@ -64,13 +79,6 @@ public abstract sealed class RecordReader implements RecordInput permits LineRea
     window =
         new Window(
             source.watched(opened.content().bytes()), marker, opened.span().line(), source.size());
-  }
-
-  public static RecordReader open(Source source, RecordKind kind, TextOptions options)
-      throws IOException {
-    return kind == RecordKind.CSV_ROWS
-        ? new RowReader(source, options)
-        : new LineReader(source, options);
   }
 
   @Override
@@ -141,8 +149,6 @@ public abstract sealed class RecordReader implements RecordInput permits LineRea
 
   @Override
   public final void close() throws IOException {
-    try (var _ = opened.span().bytes()) {
-      opened.content().bytes().close();
-    }
+    opened.close();
   }
 }

@@ -34,7 +34,7 @@ public final class RowSplitter {
   /** The window has no whole row left, and the marks of its last part may have been squeezed. */
   private boolean exhausted;
 
-  RowSplitter(Window window, Dialect dialect) {
+  public RowSplitter(Window window, Dialect dialect) {
     this.window = window;
     this.dialect = dialect;
     delimiter = dialect.delimiter();
@@ -42,7 +42,7 @@ public final class RowSplitter {
     backslashes = dialect.quoting() == Quoting.BACKSLASH;
   }
 
-  boolean next() throws IOException {
+  public boolean next() throws IOException {
     do {
       if (nextInMemory()) {
         return true;
@@ -121,12 +121,12 @@ public final class RowSplitter {
   }
 
   /** Whether the row has a quoted line break. */
-  boolean spansLines() {
+  public boolean spansLines() {
     return lines > 1;
   }
 
   /** A field with a line break and a whole row's delimiters, as two stray quotes make; or -1. */
-  int fieldOfWholeRows() {
+  public int fieldOfWholeRows() {
     for (int field = 0; field < fields; field++) {
       int delimiters = 0;
       boolean breaks = false;
@@ -141,12 +141,12 @@ public final class RowSplitter {
     return -1;
   }
 
-  static boolean isPadding(byte character) {
+  public static boolean isPadding(byte character) {
     return character == ' ' || character == '\t' || Window.isFiller(character);
   }
 
   /** Whether no field holds more than padding, as in the empty rows that spreadsheets write. */
-  boolean isBlank() {
+  public boolean isBlank() {
     byte[] bytes = window.bytes;
     for (int field = 0; field < fields; field++) {
       int quotes = quotes(field);

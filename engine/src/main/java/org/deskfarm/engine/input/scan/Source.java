@@ -13,10 +13,9 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.deskfarm.engine.input.bytes.FileBytes;
 import org.deskfarm.engine.input.bytes.StoredBytes;
-import org.deskfarm.engine.input.infer.TextJudge;
+import org.deskfarm.engine.input.parquet.ParquetLayout;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.table.TableSource;
-import org.deskfarm.format.text.FileKind;
 import org.deskfarm.format.text.Head;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Extent;
@@ -234,7 +233,7 @@ public final class Source {
     return edges == null ? text : edges.watching(text);
   }
 
-  Source judgedAs(@Nullable FileVerdict verdict) {
+  public Source judgedAs(@Nullable FileVerdict verdict) {
     stored = verdict;
     return this;
   }
@@ -256,29 +255,23 @@ public final class Source {
     return isPart;
   }
 
-  boolean isBeingJudged() {
+  public boolean isBeingJudged() {
     return beingJudged;
   }
 
-  /**
-   * The put's verdict, if it read the file so too. Otherwise the file is judged now, if it is all
-   * at hand.
-   */
-  @Nullable FileVerdict verdict(Header header, Dialect dialect, TextOptions options)
-      throws IOException {
-    if (beingJudged || stored == null || options.hasOutput()) {
-      return stored;
-    }
-    String mark = options.getDecimalMark();
-    if (stored.getDelimiter() == dialect.delimiter()
-        && stored.getBodyLine() == header.bodyLine()
-        && (mark.isEmpty()
-            || !stored.hasDecimalComma()
-            || stored.getDecimalComma() == mark.equals(","))) {
-      return stored;
-    }
-    stored = whole == null ? null : TextJudge.verdict(beingJudged(whole), options);
+  /** The options that the file was stored with. */
+  public @Nullable TextOptions reading() {
+    return reading;
+  }
+
+  /** Null if no put judged the file. That of a local file is empty. */
+  public @Nullable FileVerdict verdict() {
     return stored;
+  }
+
+  /** All of the file, to be judged; or null if it isn't at hand. */
+  public @Nullable Source wholeFile() {
+    return whole == null ? null : beingJudged(whole);
   }
 
   /** Null unless the file is Parquet. */
@@ -286,13 +279,8 @@ public final class Source {
     return parquet.open();
   }
 
-  public static boolean isParquet(FileBytes file) throws IOException {
-    byte[] start = file.read(0, (int) Math.min(file.size(), FileKind.SIGNATURE_BYTES));
-    return FileKind.of(start, start.length) == FileKind.PARQUET;
-  }
-
   private static @Nullable Parquet parquet(FileBytes whole) throws IOException {
-    return isParquet(whole) ? new Parquet(whole, 0, Long.MAX_VALUE) : null;
+    return ParquetLayout.isParquet(whole) ? new Parquet(whole, 0, Long.MAX_VALUE) : null;
   }
 
   private static @Nullable Parquet parquet(Split split, Map<Long, Extent> extents)

@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
-import org.deskfarm.engine.input.values.DateCache;
 import org.deskfarm.engine.input.values.Dates;
+import org.deskfarm.engine.input.values.LearntDates;
 import org.deskfarm.engine.input.values.TimesOfDay;
 import org.deskfarm.format.column.Sums;
 import org.deskfarm.format.table.Cells;
@@ -19,24 +19,15 @@ import org.jspecify.annotations.Nullable;
  * The dates of a column that is stored as parts, in whatever spelling. It learns from the text of a
  * few rows which part is the day, and which month the other two stand for, so both give the same.
  */
-public final class StoredDates {
+final class StoredDates {
   private static final int KEY_PARTS = 3;
 
   /** A cached month is its first day, with its length in bits that no year reaches. */
   private static final int LENGTH_SHIFT = 56;
 
-  /** What has been learnt of one layout, for all the tables that have it. */
-  public static final class Learnt {
-    /** By all of a date's parts, until one is known to be the day. */
-    private final DateCache days = new DateCache();
-
-    private final DateCache months = new DateCache();
-    private int dayPart = -1;
-  }
-
   private final RowReader reader;
   private final TableColumn stored;
-  private final Learnt learnt;
+  private final LearntDates learnt;
   private final long[][] parts;
   private final Text text = new Text();
 

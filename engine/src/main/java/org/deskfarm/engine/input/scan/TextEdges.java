@@ -5,13 +5,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.io.InputStream;
 import org.deskfarm.engine.input.bytes.FileBytes;
-import org.deskfarm.engine.input.infer.Ending;
 import org.deskfarm.format.BulkInputStream;
 
 /** The start and the end of a file's unpacked, decoded text, with a character for each byte. */
 public final class TextEdges {
   /** So much of the end of a judge's source must come as text, and not as tables. */
   public static final int BYTES = 16 << 10;
+
+  /** Any page of 4 kB that was never written holds so many zeros, wherever their count begins. */
+  public static final int HOLE_BYTES = 2048;
 
   public String head = "";
   public String tail = "";
@@ -54,7 +56,7 @@ public final class TextEdges {
   private void add(byte[] bytes, int offset, int count) {
     for (int at = offset; at < offset + count && !hasZeros; at++) {
       zeros = bytes[at] == 0 ? zeros + 1 : 0;
-      hasZeros = zeros == Ending.HOLE.length;
+      hasZeros = zeros == HOLE_BYTES;
     }
     int some = Math.min(count, BYTES);
     if (head.isEmpty()) {

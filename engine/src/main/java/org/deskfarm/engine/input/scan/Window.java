@@ -51,7 +51,7 @@ public final class Window {
   public boolean ascii;
 
   /** Whether filler after the input's last value is left out. */
-  boolean dropsFiller;
+  public boolean dropsFiller;
 
   public int mostRecordBytes = MAX_RECORD_BYTES;
 
@@ -63,7 +63,7 @@ public final class Window {
   /** Taken when the window is filled, and again when all its records have been read. */
   private int checksum;
 
-  Window(InputStream input, Marker marker, long line, long expectedBytes) {
+  public Window(InputStream input, Marker marker, long line, long expectedBytes) {
     this.input = input;
     this.marker = marker;
     this.line = line;

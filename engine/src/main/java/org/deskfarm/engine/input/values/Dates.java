@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
-import org.deskfarm.engine.input.scan.StoredDates;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.scan.Words;
 import org.deskfarm.format.text.DatePattern;
@@ -114,7 +113,7 @@ public final class Dates {
 
   private final DateCache known = new DateCache();
   private final DateCache knownAsGiven = new DateCache();
-  private final Map<String, StoredDates.Learnt> byLayout = new HashMap<>();
+  private final Map<String, LearntDates> byLayout = new HashMap<>();
   private final byte[] key = new byte[KEY_BYTES];
   private final byte[] buffer = new byte[Digits.DATE_LENGTH + LONGEST];
   private final Text respelled = new Text();
@@ -217,11 +216,11 @@ public final class Dates {
   }
 
   /** What is known of dates that were stored in this layout. */
-  public StoredDates.Learnt learnt(String layout) {
+  public LearntDates learnt(String layout) {
     if (byLayout.size() >= MOST_LAYOUTS) {
       byLayout.clear();
     }
-    return byLayout.computeIfAbsent(layout, _ -> new StoredDates.Learnt());
+    return byLayout.computeIfAbsent(layout, _ -> new LearntDates());
   }
 
   /** Whether the given pattern has nothing between its numbers. */

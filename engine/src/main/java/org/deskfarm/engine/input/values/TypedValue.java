@@ -8,7 +8,6 @@ import java.util.regex.Pattern;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
-import org.deskfarm.engine.input.scan.RowReader;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.schema.ValueRange;
@@ -57,12 +56,13 @@ public final class TypedValue {
   private long micros;
   private boolean truth;
 
-  public TypedValue(RowReader reader, ColumnReading reading, Dates plainDates) {
+  public TypedValue(
+      TextOptions options, Numbers numbers, Dates dates, ColumnReading reading, Dates plainDates) {
     this.reading = reading;
     this.plainDates = plainDates;
-    options = reader.options;
-    numbers = reader.numbers;
-    dates = reader.dates;
+    this.options = options;
+    this.numbers = numbers;
+    this.dates = dates;
     hasFormat = reading.takesDateFormat(options);
   }
 
@@ -259,7 +259,7 @@ public final class TypedValue {
   }
 
   public Text strip(Text field) {
-    return RowReader.withoutSpaces(bare.wrap(field));
+    return Padding.withoutSpaces(bare.wrap(field));
   }
 
   public static String string(Text text) {

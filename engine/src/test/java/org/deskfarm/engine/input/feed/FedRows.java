@@ -17,6 +17,7 @@ import java.util.StringJoiner;
 import java.util.UUID;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.input.infer.FileSchema;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.engine.input.scan.Records;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.format.schema.TableSchema;
@@ -56,7 +57,8 @@ public final class FedRows {
       throws IOException {
     List<String> lines = new ArrayList<>();
     RowBlock block = RowBlock.of(columns);
-    try (var feed = new TableFeed(table, columns, sources, new TaskContext(100_000_000))) {
+    try (var feed =
+        new TableFeed(table, columns, sources, new TaskContext(100_000_000), new Inference())) {
       while (feed.next(block)) {
         assertThat(block.columns()).allMatch(column -> column.count == block.rows());
         for (int row = 0; row < block.rows(); row++) {

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.engine.input.scan.Records;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.engine.input.scan.StoredFile;
@@ -46,7 +47,9 @@ final class FeedBenchmark {
         count.addColumnsBuilder().getTypeBuilder().setKind(SqlType.Kind.BIGINT);
         for (int pass = 0; pass < PASSES; pass++) {
           long start = threads.getCurrentThreadCpuTime();
-          try (var feed = new TableFeed(table, columns, sources, new TaskContext(MEMORY_BYTES))) {
+          try (var feed =
+              new TableFeed(
+                  table, columns, sources, new TaskContext(MEMORY_BYTES), new Inference())) {
             runner.run(count.build(), false, List.of(feed), _ -> {});
           }
           System.out.printf(

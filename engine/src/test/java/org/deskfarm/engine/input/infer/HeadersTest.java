@@ -11,7 +11,6 @@ import java.util.List;
 import org.deskfarm.api.Column;
 import org.deskfarm.engine.input.scan.Readers;
 import org.deskfarm.engine.input.scan.Records;
-import org.deskfarm.engine.input.scan.RowReader;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
@@ -164,7 +163,7 @@ class HeadersTest {
 
   @Test
   void aMinusInANameIsNoLayout() throws IOException {
-    try (var rows = new RowReader(fetched("/a", "pv_-100,Q-1\n1,2\n"), DEFAULTS)) {
+    try (var rows = Inference.rows(fetched("/a", "pv_-100,Q-1\n1,2\n"), DEFAULTS)) {
       assertThat(rows.has(Column.named("pv_100"))).isFalse();
       assertThat(rows.has(Column.named("PV-100"))).isTrue();
       assertThat(rows.has(Column.named("q1"))).isTrue();
@@ -350,7 +349,7 @@ class HeadersTest {
 
   @Test
   void aFileOfOneRowMustBeTheJobsHeader() throws IOException {
-    var readers = new Readers(RecordKind.CSV_ROWS, DEFAULTS);
+    var readers = new Readers(RecordKind.CSV_ROWS, DEFAULTS, new Inference());
     List<Column> named = List.of(Column.named("id"), Column.named("optional"));
     readers.rows(fetched("/a", "id,paid\n"), named).close();
     readers.rows(fetched("/a", ""), named).close();

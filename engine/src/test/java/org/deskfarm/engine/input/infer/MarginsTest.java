@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.scan.Records;
-import org.deskfarm.engine.input.scan.RowReader;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.engine.input.scan.StoredFile;
 import org.deskfarm.engine.input.scan.TableRows;
@@ -141,7 +140,7 @@ class MarginsTest {
   private String outcome(List<Source> sources, TextOptions options) throws IOException {
     int rows = 0;
     for (Source source : sources) {
-      try (var reader = new RowReader(source, options)) {
+      try (var reader = Inference.rows(source, options)) {
         for (TableRows table; (table = reader.nextTable()) != null || reader.next(); ) {
           rows += table == null ? 1 : table.table.rows();
           rowsFromTables += table == null ? 0 : table.table.rows();

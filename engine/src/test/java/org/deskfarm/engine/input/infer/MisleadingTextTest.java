@@ -26,7 +26,6 @@ import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.scan.LineReader;
 import org.deskfarm.engine.input.scan.Readers;
 import org.deskfarm.engine.input.scan.Records;
-import org.deskfarm.engine.input.scan.RowReader;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.engine.input.scan.StoredFile;
 import org.deskfarm.engine.input.scan.TableRows;
@@ -198,7 +197,7 @@ class MisleadingTextTest {
     List<Source> sources = new ArrayList<>(stored(log.toByteArray(), 10_000, RecordKind.LINES));
     sources.add(Source.ofBytes("/new.txt", "é\n".getBytes(UTF_8)));
     sources.add(Source.ofBytes("/old.txt", "é\n".getBytes(ISO_8859_1)));
-    var readers = new Readers(RecordKind.LINES, Records.DEFAULTS);
+    var readers = new Readers(RecordKind.LINES, Records.DEFAULTS, new Inference());
 
     assertThatThrownBy(
             () -> {
@@ -269,7 +268,7 @@ class MisleadingTextTest {
       byte[] file, TextOptions.Builder options, Function<Row, T> value) throws IOException {
     List<T> values = new ArrayList<>();
     try (var reader =
-        new RowReader(stored(file, 22_000_000, RecordKind.CSV_ROWS).getFirst(), options.build())) {
+        Inference.rows(stored(file, 22_000_000, RecordKind.CSV_ROWS).getFirst(), options.build())) {
       for (TableRows table = reader.nextTable();
           table != null || reader.next();
           table = reader.nextTable()) {

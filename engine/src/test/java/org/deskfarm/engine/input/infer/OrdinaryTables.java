@@ -9,7 +9,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.scan.Records;
-import org.deskfarm.engine.input.scan.RowReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,7 +130,7 @@ final class OrdinaryTables {
   }
 
   private static boolean isRefusedUnjudged(String file) throws IOException {
-    try (var reader = new RowReader(Records.unjudged(file), Records.DEFAULTS)) {
+    try (var reader = Inference.rows(Records.unjudged(file), Records.DEFAULTS)) {
       while (reader.next()) {}
       return false;
     } catch (TaskException refusal) {

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.deskfarm.engine.input.scan.Records;
-import org.deskfarm.engine.input.scan.RowReader;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.engine.input.scan.StoredFile;
 import org.deskfarm.engine.input.scan.TableRows;
@@ -171,7 +170,7 @@ final class PlantedRowsTest {
     int count = 0;
     for (Source source :
         StoredFile.put(folder, bytes, chunkSize).judged(bytes).sources(RecordKind.CSV_ROWS, 1)) {
-      try (var reader = new RowReader(source, options)) {
+      try (var reader = Inference.rows(source, options)) {
         reader.checkHeader(List.of());
         for (TableRows table; (table = reader.nextTable()) != null || reader.next(); ) {
           count += table == null ? 1 : table.table.rows();

@@ -13,7 +13,6 @@ import java.util.stream.LongStream;
 import org.deskfarm.engine.input.infer.OrdinaryTables.Amounts;
 import org.deskfarm.engine.input.infer.OrdinaryTables.Labels;
 import org.deskfarm.engine.input.scan.Records;
-import org.deskfarm.engine.input.scan.RowReader;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.engine.input.scan.StoredFile;
 import org.deskfarm.engine.input.scan.TableRows;
@@ -185,7 +184,7 @@ class TotalsTest {
     int rows = 0;
     for (Source source :
         StoredFile.put(folder, bytes, chunkSize).judged(bytes).sources(RecordKind.CSV_ROWS, 2)) {
-      try (var reader = new RowReader(source, options)) {
+      try (var reader = Inference.rows(source, options)) {
         for (TableRows table; (table = reader.nextTable()) != null || reader.next(); ) {
           rows += table == null ? 1 : table.table.rows();
         }

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.deskfarm.api.Column;
 import org.deskfarm.engine.input.feed.FedRows;
 import org.deskfarm.engine.input.scan.Records;
-import org.deskfarm.engine.input.scan.RowReader;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.FoundSchema;
@@ -297,7 +296,7 @@ class TypeLawsTest {
       if (field.doubt().isPresent()) {
         continue;
       }
-      try (var row = new RowReader(Records.fetched("/a", text), options)) {
+      try (var row = Inference.rows(Records.fetched("/a", text), options)) {
         assertThat(row.next()).isTrue();
         String ofQuery = row.typedValue(1).spell(row.field(1), field.column());
         String ofJob =

@@ -17,7 +17,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.deskfarm.engine.input.feed.FedRows;
 import org.deskfarm.engine.input.scan.Records;
-import org.deskfarm.engine.input.scan.RowReader;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.engine.input.scan.StoredFile;
 import org.deskfarm.format.schema.ColumnTypes;
@@ -417,7 +416,7 @@ class TypesTest {
               .build();
       Source file = Records.fetched("/a", text.toString());
       ColumnList columns = FileSchema.judge(file, options).columns();
-      try (var reader = new RowReader(file.beingJudged(), options)) {
+      try (var reader = Inference.rows(file.beingJudged(), options)) {
         while (columns.getColumnsCount() > 0 && reader.next()) {
           assertThatCode(() -> reader.typedValue(0).spell(reader.field(0), columns.getColumns(0)))
               .as(text.toString())

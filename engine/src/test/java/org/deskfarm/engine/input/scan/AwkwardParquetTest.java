@@ -22,6 +22,7 @@ import org.deskfarm.api.Column;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.bytes.FileBytes;
 import org.deskfarm.engine.input.infer.FileSchema;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.engine.input.parquet.ParquetLayout;
 import org.deskfarm.engine.output.CsvExport;
 import org.deskfarm.format.schema.ValueRanges;
@@ -209,7 +210,7 @@ class AwkwardParquetTest {
   private static <T> List<T> values(byte[] file, Function<RowInput, T> value) throws IOException {
     List<T> values = new ArrayList<>();
     try (RowInput rows =
-        new Readers(RecordKind.CSV_ROWS, Records.DEFAULTS)
+        new Readers(RecordKind.CSV_ROWS, Records.DEFAULTS, new Inference())
             .rows(Source.ofBytes("in.parquet", file), List.of())) {
       while (rows.next()) {
         values.add(value.apply(rows));

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.format.text.InputAgreement;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
@@ -80,7 +81,7 @@ class EncodingsTest {
       int[] kinds = new int[paths.size()];
       var job = new InputAgreement(RecordKind.LINES);
       for (int map = 0; map < 3; map++) {
-        var readers = new Readers(RecordKind.LINES, DEFAULTS);
+        var readers = new Readers(RecordKind.LINES, DEFAULTS, new Inference());
         for (int split = 0; split < 2; split++) {
           int file = random.nextInt(paths.size());
           int kind = random.nextInt(4);
@@ -96,7 +97,7 @@ class EncodingsTest {
   }
 
   private static int countLines(TextOptions options, Source... sources) throws IOException {
-    var readers = new Readers(RecordKind.LINES, options);
+    var readers = new Readers(RecordKind.LINES, options, new Inference());
     int count = 0;
     for (Source source : sources) {
       try (LineReader lines = readers.lines(source)) {

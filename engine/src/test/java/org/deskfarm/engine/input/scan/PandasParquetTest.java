@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.api.Column;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.format.wire.RecordKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,7 +58,8 @@ class PandasParquetTest {
     Column column = Column.named(name);
     List<String> texts = new ArrayList<>();
     try (RowInput rows =
-        new Readers(RecordKind.CSV_ROWS, DEFAULTS).rows(file(file), List.of(column))) {
+        new Readers(RecordKind.CSV_ROWS, DEFAULTS, new Inference())
+            .rows(file(file), List.of(column))) {
       while (rows.next()) {
         texts.add(rows.getString(column));
       }

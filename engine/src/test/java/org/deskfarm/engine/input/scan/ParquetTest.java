@@ -17,6 +17,7 @@ import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
@@ -35,7 +36,8 @@ public class ParquetTest {
   private final Readers readers =
       new Readers(
           RecordKind.CSV_ROWS,
-          TextOptions.newBuilder().setDecimalMark(",").setDateFormat("yyyy-dd-MM").build());
+          TextOptions.newBuilder().setDecimalMark(",").setDateFormat("yyyy-dd-MM").build(),
+          new Inference());
 
   @ParameterizedTest
   @ValueSource(strings = {"pyarrow", "duckdb", "spark"})
@@ -191,7 +193,7 @@ public class ParquetTest {
 
   private static RowInput scenarios(long memoryBytes) throws IOException {
     var program = Program.newBuilder().setRecords(RecordKind.CSV_ROWS).setMemoryBytes(memoryBytes);
-    return new Readers(program.build())
+    return new Readers(program.build(), new Inference())
         .rows(Source.ofBytes("in.parquet", file("scenarios")), List.of());
   }
 }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
+import org.deskfarm.engine.input.infer.Inference;
 
 /** Times what the risk job reads from each row of a claims file: pass by pass, from a cold JVM. */
 final class ReadBenchmark {
@@ -34,7 +35,7 @@ final class ReadBenchmark {
 
   private static long read(Source file) throws IOException {
     long sum = 0;
-    try (var row = new RowReader(file, Records.DEFAULTS)) {
+    try (var row = Inference.rows(file, Records.DEFAULTS)) {
       while (row.next()) {
         sum += map(row);
       }

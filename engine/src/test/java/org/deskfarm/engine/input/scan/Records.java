@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ public final class Records {
   public static List<String> rows(List<Source> sources, TextOptions options) throws IOException {
     List<String> rows = new ArrayList<>();
     for (Source source : sources) {
-      try (var reader = new RowReader(source, options)) {
+      try (var reader = Inference.rows(source, options)) {
         while (reader.next()) {
           List<String> fields =
               IntStream.range(0, reader.fieldCount())
@@ -49,7 +50,7 @@ public final class Records {
 
   /** As a script would get the rows, with bars between the fields. */
   public static List<String> plainRows(TextOptions options, Source... sources) throws IOException {
-    var readers = new Readers(RecordKind.CSV_ROWS, options);
+    var readers = new Readers(RecordKind.CSV_ROWS, options, new Inference());
     List<String> rows = new ArrayList<>();
     for (Source source : sources) {
       try (RowInput reader = readers.rowsWith(source, List.of())) {

@@ -17,6 +17,7 @@ import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
@@ -244,7 +245,7 @@ class SameRowsTest {
       file.append('\n');
     }
     StoredFile stored = StoredFile.put(folder, file.toString().getBytes(UTF_8), 22_000_000);
-    try (var reader = new RowReader(stored.sources(CSV_ROWS, 1).getFirst(), Records.DEFAULTS)) {
+    try (var reader = Inference.rows(stored.sources(CSV_ROWS, 1).getFirst(), Records.DEFAULTS)) {
       assertThatThrownBy(
               () -> {
                 for (TableRows table; (table = reader.nextTable()) != null || reader.next(); ) {
@@ -427,7 +428,7 @@ class SameRowsTest {
   private String outcome(List<Source> sources) throws IOException {
     List<String> rows = new ArrayList<>();
     for (Source source : sources) {
-      try (var reader = new RowReader(source, Records.DEFAULTS)) {
+      try (var reader = Inference.rows(source, Records.DEFAULTS)) {
         for (boolean more = true; more; ) {
           TableRows table = reader.nextTable();
           while (table != null && table.next()) {

@@ -14,6 +14,7 @@ import java.util.List;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TextOptions;
@@ -176,7 +177,7 @@ class SavedFilesTest {
   @Test
   void aRowIsAlsoHandedOverAsItWasWritten() throws IOException {
     try (var row =
-        new RowReader(Records.local("a,\"b\"\r\n1,\"x\"\"\ny\"\r\n").getFirst(), DEFAULTS)) {
+        Inference.rows(Records.local("a,\"b\"\r\n1,\"x\"\"\ny\"\r\n").getFirst(), DEFAULTS)) {
       assertThat(row.next()).isTrue();
       assertThat(row.columnNames()).containsExactly("a", "b");
       assertThat(row.field(1)).hasToString("x\"\ny");
@@ -204,7 +205,7 @@ class SavedFilesTest {
 
   private static List<String> read(byte[] content, TextOptions options) throws IOException {
     List<String> values = new ArrayList<>();
-    try (var row = new RowReader(Records.local(content).getFirst(), options)) {
+    try (var row = Inference.rows(Records.local(content).getFirst(), options)) {
       try {
         while (row.next()) {
           values.add(row.getString(NAME) + " " + row.getLong(PAID));

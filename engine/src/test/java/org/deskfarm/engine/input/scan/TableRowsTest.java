@@ -27,6 +27,7 @@ import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
 import org.deskfarm.api.Serial;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -200,7 +201,7 @@ class TableRowsTest {
       throws IOException {
     List<String> rows = new ArrayList<>();
     for (Source source : sources) {
-      try (var reader = new RowReader(source, options)) {
+      try (var reader = Inference.rows(source, options)) {
         for (boolean more = true; more; ) {
           TableRows table = reader.nextTable();
           while (table != null && table.next()) {

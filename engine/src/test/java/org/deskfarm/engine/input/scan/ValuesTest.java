@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
+import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -257,7 +258,7 @@ class ValuesTest {
     Column day = Column.named("day");
     int rows = 200_000;
     Source source = Records.local("value,day\n" + "-12,\"2024-02-29\"\n".repeat(rows)).getFirst();
-    try (var row = new RowReader(source, DEFAULTS)) {
+    try (var row = Inference.rows(source, DEFAULTS)) {
       long before = 0;
       long sum = 0;
       while (row.next()) {
@@ -281,7 +282,7 @@ class ValuesTest {
   private static <T> T read(String value, TextOptions options, Function<Row, T> getter)
       throws IOException {
     Source source = Records.local("id,value\n1,\"" + value + "\"").getFirst();
-    try (var row = new RowReader(source, options)) {
+    try (var row = Inference.rows(source, options)) {
       assertThat(row.next()).isTrue();
       return getter.apply(row);
     }
@@ -289,7 +290,7 @@ class ValuesTest {
 
   private static <T> void assertReads(List<T> values, Function<Row, T> getter) throws IOException {
     String text = values.stream().map(String::valueOf).collect(Collectors.joining("\n"));
-    try (var row = new RowReader(Records.local("value\n" + text).getFirst(), DEFAULTS)) {
+    try (var row = Inference.rows(Records.local("value\n" + text).getFirst(), DEFAULTS)) {
       for (T value : values) {
         assertThat(row.next()).isTrue();
         assertThat(getter.apply(row)).isEqualTo(value);

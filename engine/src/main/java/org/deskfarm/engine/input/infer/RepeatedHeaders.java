@@ -1,15 +1,17 @@
-package org.deskfarm.engine.input.scan;
+package org.deskfarm.engine.input.infer;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
-import org.deskfarm.engine.input.infer.HeaderCheck;
+import org.deskfarm.engine.input.scan.NullWords;
 import org.deskfarm.format.text.Allowance;
 import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
 
 /** Knows the headers of files that were joined: as the first has it, or with other columns. */
 final class RepeatedHeaders {
@@ -26,8 +28,8 @@ final class RepeatedHeaders {
   /** The names that aren't figures, as the years of a triangle are. */
   private final List<String> words;
 
-  /** By place, whether most of the file's first rows have a figure there. */
-  private final boolean[] figureColumns;
+  private final Supplier<List<List<String>>> sample;
+  private boolean @Nullable [] figureColumns;
 
   private final boolean haveFigures;
   private final TextOptions options;
@@ -36,18 +38,11 @@ final class RepeatedHeaders {
   private final int longest;
   private final boolean allAscii;
 
-  RepeatedHeaders(List<String> written, List<List<String>> sample, TextOptions options) {
+  RepeatedHeaders(List<String> written, Supplier<List<List<String>>> sample, TextOptions options) {
     nullWords = new NullWords(options);
-    header = nullWords.respell(written);
+    header = Header.respell(nullWords, written);
     haveFigures = header.stream().anyMatch(RepeatedHeaders::isFigure);
-    figureColumns = new boolean[header.size()];
-    for (int place = 0; place < figureColumns.length; place++) {
-      int figures = 0;
-      for (List<String> row : sample) {
-        figures += place < row.size() && isFigure(row.get(place)) ? 1 : 0;
-      }
-      figureColumns[place] = figures > 0 && 2 * figures >= sample.size();
-    }
+    this.sample = sample;
     this.options = options;
     names = named(ColumnNames.comparable(header));
     words =
@@ -84,7 +79,8 @@ final class RepeatedHeaders {
   boolean include(List<String> values) {
     // The file before it may have ended with padding, and no line end.
     List<String> fields =
-        nullWords.respell(
+        Header.respell(
+            nullWords,
             values.stream().map(value -> FILLER.matcher(value).replaceFirst("")).toList());
     List<String> row = named(ColumnNames.comparable(fields));
     boolean same = !row.isEmpty() && row.equals(names);
@@ -138,7 +134,24 @@ final class RepeatedHeaders {
     return places(fields)
         .anyMatch(
             i ->
-                figureColumns[i] && !HeaderCheck.isNull(fields.get(i)) && !isFigure(fields.get(i)));
+                figureColumns()[i]
+                    && !HeaderCheck.isNull(fields.get(i))
+                    && !isFigure(fields.get(i)));
+  }
+
+  /** By place, whether most of the file's first rows have a figure there. */
+  private boolean[] figureColumns() {
+    if (figureColumns == null) {
+      figureColumns = new boolean[header.size()];
+      for (int place = 0; place < figureColumns.length; place++) {
+        int figures = 0;
+        for (List<String> row : sample.get()) {
+          figures += place < row.size() && isFigure(row.get(place)) ? 1 : 0;
+        }
+        figureColumns[place] = figures > 0 && 2 * figures >= sample.get().size();
+      }
+    }
+    return figureColumns;
   }
 
   private IntStream places(List<String> fields) {

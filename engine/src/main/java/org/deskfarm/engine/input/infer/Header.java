@@ -1,4 +1,4 @@
-package org.deskfarm.engine.input.scan;
+package org.deskfarm.engine.input.infer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,15 +8,19 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
+import org.apache.commons.io.function.IOSupplier;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.input.bytes.TrailingTabs;
-import org.deskfarm.engine.input.infer.FirstRows;
-import org.deskfarm.engine.input.infer.RowNames;
-import org.deskfarm.engine.input.infer.TotalCheck;
+import org.deskfarm.engine.input.scan.NullWords;
+import org.deskfarm.engine.input.scan.Places;
+import org.deskfarm.engine.input.scan.RowSplitter;
+import org.deskfarm.engine.input.scan.Window;
+import org.deskfarm.engine.input.values.MissingValues;
 import org.deskfarm.format.text.Allowance;
 import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A CSV file's columns: as its options declare them, or else as its first row names them.
@@ -27,10 +31,10 @@ import org.deskfarm.format.wire.TextOptions;
  * @param quoted its first name is in quotes
  * @param undecoded it isn't UTF-8, so some name has lost letters
  * @param ruled a row of dashes follows it
+ * @param trimmed it alone ends with a delimiter
  * @param bodyLine the first line after it, or after the head if there is no header
- * @param sample the rows that follow it in the file's head, as {@link #row} gives them
  */
-public record Header(
+record Header(
     List<String> names,
     boolean declared,
     int width,
@@ -38,29 +42,51 @@ public record Header(
     boolean quoted,
     boolean undecoded,
     boolean ruled,
+    boolean trimmed,
     long line,
     long bodyLine,
-    List<List<String>> sample,
+    Supplier<List<List<String>>> firstRows,
     NullWords nullWords) {
-  private static final int NAMES_SHOWN = 30;
+  /** The same rows, read only if they are asked for. */
+  private static final class LazyRows implements Supplier<List<List<String>>> {
+    private final IOSupplier<Header> whole;
+    private @Nullable List<List<String>> rows;
 
-  /** Of a file that names its columns apart from its rows. */
-  static Header of(List<String> names) {
-    return new Header(
-        names,
-        true,
-        names.size(),
-        false,
-        false,
-        false,
-        false,
-        0,
-        0,
-        List.of(),
-        new NullWords(TextOptions.getDefaultInstance()));
+    LazyRows(IOSupplier<Header> whole) {
+      this.whole = whole;
+    }
+
+    @Override
+    public List<List<String>> get() {
+      if (rows == null) {
+        rows = whole.asSupplier().get().sample();
+      }
+      return rows;
+    }
   }
 
-  static Header read(byte[] head, FirstRows first, TextOptions options) throws IOException {
+  /** Of a file whose put found it {@link #isPlain plain}. Only the first row is read. */
+  static Header plain(byte[] head, FirstRows first, TextOptions options) throws IOException {
+    RowSplitter splitter = splitter(head, first, options);
+    return ofNames(splitter, first, options, new LazyRows(() -> read(head, first, options)));
+  }
+
+  /** Whether its first row says all that a reader must know. */
+  boolean isPlain() {
+    return !declared
+        && line == 1
+        && width == names.size()
+        && !ruled
+        && !trimmed
+        && !sample().isEmpty();
+  }
+
+  /** The rows that follow it in the file's head, as {@link #row} gives them. */
+  List<List<String>> sample() {
+    return firstRows.get();
+  }
+
+  private static RowSplitter splitter(byte[] head, FirstRows first, TextOptions options) {
     InputStream bytes = new ByteArrayInputStream(head, first.start(), head.length);
     var window =
         new Window(
@@ -69,7 +95,16 @@ public record Header(
             first.line(),
             head.length);
     window.dropsFiller = !options.hasOutput();
-    var splitter = new RowSplitter(window, first.dialect());
+    return new RowSplitter(window, first.dialect());
+  }
+
+  private static Header ofNames(
+      RowSplitter splitter,
+      FirstRows first,
+      TextOptions options,
+      Supplier<List<List<String>>> firstRows)
+      throws IOException {
+    Window window = splitter.window;
     List<String> names = List.copyOf(options.getColumnsList());
     boolean declared = !names.isEmpty();
     boolean padded = false;
@@ -86,20 +121,25 @@ public record Header(
         padded &= window.bytes[splitter.start(field)] == ' ';
       }
     }
-    long bodyLine = window.nextLine;
-    var alone =
-        new Header(
-            names,
-            declared,
-            names.size(),
-            padded,
-            quoted,
-            undecoded,
-            false,
-            first.line(),
-            bodyLine,
-            List.of(),
-            new NullWords(options));
+    return new Header(
+        names,
+        declared,
+        names.size(),
+        padded,
+        quoted,
+        undecoded,
+        false,
+        false,
+        first.line(),
+        window.nextLine,
+        firstRows,
+        new NullWords(options));
+  }
+
+  static Header read(byte[] head, FirstRows first, TextOptions options) throws IOException {
+    RowSplitter splitter = splitter(head, first, options);
+    Header alone = ofNames(splitter, first, options, List::of);
+    List<String> names = alone.names;
     var filter = new RowFilter(alone, splitter, options, List.of());
     var totals = TotalCheck.of(null, false, alone, splitter, options);
     List<List<String>> sample = new ArrayList<>();
@@ -116,54 +156,68 @@ public record Header(
       // The sample ends before a doubtful row. The reader that owns that row judges it.
     }
     int width =
-        !quoted || !rowNames.areLikely() || Allowance.TRAILING.isIn(options)
+        !alone.quoted || !rowNames.areLikely() || Allowance.TRAILING.isIn(options)
             ? width(names, sample)
             : Math.min(width(names, sample), names.size());
     names = names.subList(0, Math.min(width, names.size()));
     return new Header(
         names,
-        declared,
+        alone.declared,
         width,
-        padded,
-        quoted,
-        undecoded,
+        alone.padded,
+        alone.quoted,
+        alone.undecoded,
         filter.isRuled(),
+        names.size() < alone.names.size(),
         first.line(),
-        bodyLine,
-        sample,
+        alone.bodyLine,
+        () -> sample,
         alone.nullWords);
   }
 
-  /** The splitter's current row, with its null words {@link NullWords#respell respelled}. */
-  public List<String> row(RowSplitter splitter) {
-    return nullWords.respell(values(splitter));
+  /** The splitter's current row, with its null words {@link #respell respelled}. */
+  List<String> row(RowSplitter splitter) {
+    return respell(nullWords, values(splitter));
+  }
+
+  /**
+   * The values as the checks of headers, notes and totals take them: with a word for nothing that
+   * those know in place of each null word. A figure such as -999 still shows a column of figures.
+   */
+  static List<String> respell(NullWords words, List<String> values) {
+    return words.areNone()
+        ? values
+        : values.stream()
+            .map(
+                value ->
+                    words.include(Text.of(value)) && !HeaderCheck.isFigure(value)
+                        ? MissingValues.USUAL
+                        : value)
+            .toList();
   }
 
   /** The same of the names, which may be a record's values. */
-  public List<String> namesAsRow() {
-    return nullWords.respell(names);
+  List<String> namesAsRow() {
+    return respell(nullWords, names);
   }
 
   /** Whether the rows were taken to start with R's row names, though each ends with a delimiter. */
   boolean mayHaveTrailingDelimiters() {
-    return width(names, sample) > width;
+    return width(names, sample()) > width;
   }
 
   /** What the reader took for the header, and what to do if that is wrong. */
   String describe() {
     if (declared) {
-      return "the columns that were declared for the file are " + shown();
+      return Places.describeDeclared(names);
     }
 
     return "the header, on line %d, is %s (if that is a title, use --skip-rows; if it is data, --columns; if it is split wrongly, --delimiter%s)"
         .formatted(line, shown(), undecoded ? "; it isn't UTF-8, so give --encoding" : "");
   }
 
-  public String shown() {
-    return names.stream()
-        .limit(NAMES_SHOWN)
-        .map(BadRecordException::quote)
-        .collect(Collectors.joining(", ", "", names.size() > NAMES_SHOWN ? ", ..." : ""));
+  String shown() {
+    return Places.shown(names);
   }
 
   /**
@@ -186,7 +240,7 @@ public record Header(
   }
 
   /** A name that isn't UTF-8 matters only to a job that asks for it, and is then not found. */
-  public static List<String> values(RowSplitter splitter) {
+  static List<String> values(RowSplitter splitter) {
     String[] values = new String[splitter.fields()];
     var value = new Text();
     for (int field = 0; field < values.length; field++) {

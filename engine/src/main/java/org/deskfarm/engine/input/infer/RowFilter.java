@@ -1,4 +1,4 @@
-package org.deskfarm.engine.input.scan;
+package org.deskfarm.engine.input.infer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,7 +8,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
-import org.deskfarm.engine.input.infer.TotalCheck;
+import org.deskfarm.engine.input.scan.RowSplitter;
+import org.deskfarm.engine.input.scan.Window;
 import org.deskfarm.engine.input.values.TypedValue;
 import org.deskfarm.format.table.Cells;
 import org.deskfarm.format.table.Table;
@@ -58,7 +59,7 @@ public final class RowFilter {
     this.options = options;
     ruled = header.ruled();
     keepsBlanks = Allowance.BLANKS.isIn(options);
-    headers = new RepeatedHeaders(header.names(), header.sample(), options);
+    headers = new RepeatedHeaders(header.names(), header.firstRows(), options);
     namesHaveFigures = headers.haveFigures();
     prefixes = bytesOf(options.getSkipPrefixesList());
     this.withheld = bytesOf(Allowance.LOOKALIKES.isIn(options) ? List.of() : withheld);
