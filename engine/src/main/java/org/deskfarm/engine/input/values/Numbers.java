@@ -160,7 +160,21 @@ public final class Numbers {
         throw bad(column, text.toString(), "is too large");
       }
     }
-    return value;
+    // Whole digits and a scale have no minus zero.
+    return value == 0 && hasMinusInFront(text) ? -0.0 : value;
+  }
+
+  private static boolean hasMinusInFront(Text text) {
+    for (int at = 0; at < text.length() && !isDigit(text.byteAt(at)); at++) {
+      if (text.byteAt(at) == '-') {
+        // A dash alone is an accountant's zero.
+        return at + 1 < text.length()
+            && (isDigit(text.byteAt(at + 1))
+                || text.byteAt(at + 1) == '.'
+                || text.byteAt(at + 1) == ',');
+      }
+    }
+    return false;
   }
 
   /** A number that isn't plain, with a point, a minus in front and nothing else; or else null. */
@@ -321,8 +335,7 @@ public final class Numbers {
       return Double.NaN;
     }
     try {
-      // Adding zero turns minus zero into zero, as the other ways of reading it do.
-      return JavaDoubleParser.parseDouble(text.bytes(), text.offset(), text.length()) + 0.0;
+      return JavaDoubleParser.parseDouble(text.bytes(), text.offset(), text.length());
     } catch (NumberFormatException e) {
       return Double.NaN;
     }
