@@ -179,7 +179,16 @@ final class RunningSum {
     // Even with a heavy tail, only one row in so many reaches the sum of so many others. A sum
     // that wanders about zero is met again and again.
     double rarity = growing ? Math.min((double) count * count - 3, 2.0 * count) : 1.0 / count;
-    return Math.max(0, log2(outcomes * rarity));
+    // A huge term swallows the others, and then any sum is within its noise.
+    double resolved = count * usualTerm() / noise(size);
+    return resolved > 1 ? Math.max(0, log2(Math.min(outcomes * rarity, resolved))) : NO_MATCH;
+  }
+
+  /** The median size of the latest terms. */
+  private double usualTerm() {
+    double[] sizes =
+        Arrays.stream(recent).map(Math::abs).filter(each -> each > 0).sorted().toArray();
+    return sizes.length == 0 ? 0 : sizes[(sizes.length - 1) / 2];
   }
 
   static boolean isWithinRounding(double figure, double error, long terms, double unit) {
