@@ -17,7 +17,6 @@ import java.util.UUID;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Names;
 import org.deskfarm.client.Store;
-import org.deskfarm.engine.input.infer.totals.SpanningTotals;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.FileSummary;
@@ -93,9 +92,14 @@ record SurveyJob(Names names, Store store, Jobs jobs, int priority) {
     }
   }
 
+  /** Its put may have missed a total, which no split can show, and no one task can read it all. */
+  static boolean cannotJudge(NamedFile file) {
+    return Judgements.hasOutdatedVerdict(file.getManifest())
+        && TableSchema.asRead(file).getSize() > WHOLE_FILE_BYTES;
+  }
+
   /** A job with no reducers keeps the order of its input. */
-  private static Map<String, FoundSchema> join(List<NamedFile> files, Path lines)
-      throws IOException {
+  static Map<String, FoundSchema> join(List<NamedFile> files, Path lines) throws IOException {
     Map<String, NamedFile> wanted = new HashMap<>();
     files.forEach(file -> wanted.put(file.getPath(), file));
     Map<String, FoundSchema> found = new HashMap<>();
@@ -121,17 +125,15 @@ record SurveyJob(Names names, Store store, Jobs jobs, int priority) {
   }
 
   private static boolean needsWholeReading(NamedFile file, List<FoundSchema> splits) {
-    return splits.size() > 1
-        && Judgements.hasOutdatedVerdict(file.getManifest())
-        && SpanningTotals.mayBeUnlisted(splits, file.getManifest().getSummary().getVerdict());
+    return splits.size() > 1 && Judgements.hasOutdatedVerdict(file.getManifest());
   }
 
   private static FoundSchema join(NamedFile file, List<FoundSchema> splits) {
-    FoundSchema.Builder joined = TableSchema.ofSplits(splits).toBuilder().clearSums();
+    FoundSchema.Builder joined = TableSchema.ofSplits(splits).toBuilder();
     FileSummary.Builder summary = joined.getSummaryBuilder().setJudge(Judgements.VERSION);
     FileVerdict ofPut = file.getManifest().getSummary().getVerdict();
     if (splits.size() > 1 && ofPut.getDelimiter() != 0) {
-      // Its put saw all the rows, and the splits show nothing that it missed.
+      // Its put saw all the rows.
       summary.setVerdict(ofPut);
     }
     return joined.build();

@@ -79,7 +79,11 @@ final class Surveys {
     List<NamedFile> left =
         filled.stream().filter(file -> !found.containsKey(file.getPath())).toList();
     if (!left.isEmpty()) {
-      found.putAll(job.run(options, path, version, left, watcher));
+      List<NamedFile> forPeers =
+          left.stream().filter(file -> !SurveyJob.cannotJudge(file)).toList();
+      if (!forPeers.isEmpty()) {
+        found.putAll(job.run(options, path, version, forPeers, watcher));
+      }
       List<NamedFile> doubtful =
           left.stream().filter(file -> !found.containsKey(file.getPath())).toList();
       try {

@@ -2,13 +2,11 @@ package org.deskfarm.engine.input.infer;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.List;
 import org.apache.commons.io.function.IOSupplier;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.wire.ColumnList;
-import org.deskfarm.format.wire.ColumnSums;
 import org.deskfarm.format.wire.FileSummary;
 import org.deskfarm.format.wire.FileVerdict;
 import org.deskfarm.format.wire.FoundSchema;
@@ -22,14 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param problem why it is no table, for people; it then has no columns. It may quote the file, so
  *     it is never stored
  * @param emptyRows how many rows of nothing but empty fields were left out
- * @param sums of a split that is only a part of its file
  */
 public record FileSchema(
-    ColumnList columns,
-    FileSummary summary,
-    @Nullable String problem,
-    long emptyRows,
-    List<ColumnSums> sums) {
+    ColumnList columns, FileSummary summary, @Nullable String problem, long emptyRows) {
   /** Every seat holds them. Wider files are judged again when they are used as tables. */
   private static final int MOST_STORED_BYTES = 64_000;
 
@@ -67,7 +60,7 @@ public record FileSchema(
 
   public static FileSchema noTable(String problem) {
     var summary = FileSummary.newBuilder().setVerdict(FileVerdict.getDefaultInstance());
-    return new FileSchema(ColumnList.getDefaultInstance(), summary.build(), problem, 0, List.of());
+    return new FileSchema(ColumnList.getDefaultInstance(), summary.build(), problem, 0);
   }
 
   /** For {@code Manifest.columns}. */
@@ -77,7 +70,7 @@ public record FileSchema(
 
   /** A first row that may be a record stays out of the seats' logs. */
   public static FoundSchema asStored(FoundSchema found) {
-    FoundSchema.Builder stored = found.toBuilder().clearProblem().clearSums();
+    FoundSchema.Builder stored = found.toBuilder().clearProblem();
     if (found.getSummary().getVerdict().getHeaderUnproven()
         || found.getColumns().size() > MOST_STORED_BYTES) {
       stored.clearColumns();
@@ -101,7 +94,6 @@ public record FileSchema(
         .setPath(path)
         .setColumns(columns.toByteString())
         .setSummary(summary)
-        .addAllSums(sums)
         .setProblem(problem == null ? "" : problem)
         .build();
   }

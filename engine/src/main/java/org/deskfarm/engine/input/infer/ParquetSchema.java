@@ -91,7 +91,7 @@ public final class ParquetSchema {
             .setVerdict(FileVerdict.getDefaultInstance())
             .setRows(groups.stream().mapToLong(RowGroup::numRows).sum())
             .addAllRanges(ValueRanges.pack(columns.getColumnsList(), ranges));
-    return new FileSchema(columns.build(), summary.build(), null, 0, List.of());
+    return new FileSchema(columns.build(), summary.build(), null, 0);
   }
 
   /** Otherwise a query could skip the values that its reader would refuse. */

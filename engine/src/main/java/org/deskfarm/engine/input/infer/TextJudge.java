@@ -58,7 +58,7 @@ final class TextJudge {
   private @Nullable String problem;
   private long rows;
 
-  private TextJudge(RowReader reader, boolean findsTypes, boolean isPart, ChunkIndexer indexer) {
+  private TextJudge(RowReader reader, boolean findsTypes, ChunkIndexer indexer) {
     this.indexer = indexer;
     this.reader = reader;
     checks = FileChecks.of(reader);
@@ -80,7 +80,7 @@ final class TextJudge {
     surveys = new ColumnSurvey[findsTypes ? width : 0];
     Arrays.setAll(surveys, place -> new ColumnSurvey(reader.typedValue(place), declared[place]));
     indexer.start(reader, surveys);
-    totals = new TotalSearch(reader, isPart);
+    totals = new TotalSearch(reader);
     notes = new Footnotes(reader);
     rowNames =
         checks.header.width() == width + 1 && !checks.header.declared() ? new RowNames() : null;
@@ -122,7 +122,7 @@ final class TextJudge {
               Runtime.getRuntime().maxMemory() / HEAP_PER_RECORD_BYTE,
               1_000_000,
               Window.MAX_RECORD_BYTES);
-      var judge = new TextJudge(reader, findsTypes, findsTypes && source.isPart(), indexer);
+      var judge = new TextJudge(reader, findsTypes, indexer);
       long textLeft = LARGEST_RATIO * (Math.min(source.size(), 1L << 50) + (1 << 20));
       for (TableRows table; (table = reader.nextTable()) != null || reader.next(); ) {
         if (table != null) {
@@ -317,7 +317,6 @@ final class TextJudge {
       summary.addAllTextLeads(
           TextLeads.pack(Arrays.stream(surveys).mapToLong(each -> each.textLead(rows)), rows));
     }
-    return new FileSchema(
-        columns.build(), summary.build(), problem, checks.filter.emptyRows(), totals.sums());
+    return new FileSchema(columns.build(), summary.build(), problem, checks.filter.emptyRows());
   }
 }

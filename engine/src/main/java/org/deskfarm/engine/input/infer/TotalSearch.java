@@ -7,14 +7,12 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.input.infer.totals.SeenRow;
-import org.deskfarm.engine.input.infer.totals.SplitAdder;
 import org.deskfarm.engine.input.infer.totals.TotalFinder;
 import org.deskfarm.engine.input.scan.RowReader;
 import org.deskfarm.engine.input.scan.TableRows;
 import org.deskfarm.engine.input.values.Currencies;
 import org.deskfarm.engine.input.values.Numbers;
 import org.deskfarm.format.table.Figures;
-import org.deskfarm.format.wire.ColumnSums;
 import org.deskfarm.format.wire.FileVerdict;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +23,6 @@ final class TotalSearch implements TotalFinder.RowTexts {
   private final RowReader reader;
   private final boolean wanted;
   private final TotalFinder finder;
-
-  /** Null unless the rows are a part of their file. */
-  private final @Nullable SplitAdder adder;
 
   private final Numbers numbers;
   private final boolean decimalComma;
@@ -52,12 +47,11 @@ final class TotalSearch implements TotalFinder.RowTexts {
 
   private int row;
 
-  TotalSearch(RowReader reader, boolean isPart) {
+  TotalSearch(RowReader reader) {
     this.reader = reader;
     int width = reader.fieldCount();
     wanted = width > 0 && TotalCheck.isNeeded(reader.options);
     finder = new TotalFinder(wanted ? width : 0);
-    adder = isPart ? new SplitAdder(width) : null;
     decimalComma = wanted && hasDecimalComma(reader);
     numbers = new Numbers(decimalComma ? "," : ".");
     figures = new double[width];
@@ -79,9 +73,6 @@ final class TotalSearch implements TotalFinder.RowTexts {
     for (int place : finder.summedColumns()) {
       figures[place] = amount(reader.rawField(place));
       any |= !Double.isNaN(figures[place]);
-    }
-    if (adder != null) {
-      adder.add(figures, finder.summedColumns(), reader.window.line);
     }
     finder.add(figures, this);
     if (any) {
@@ -135,9 +126,6 @@ final class TotalSearch implements TotalFinder.RowTexts {
       for (int place : places) {
         figures[place] = block[place][row - from];
       }
-      if (adder != null) {
-        adder.add(figures, places, rows.moveTo(row).lineNumber());
-      }
       finder.add(figures, this);
     }
   }
@@ -177,10 +165,6 @@ final class TotalSearch implements TotalFinder.RowTexts {
     return hasMarks ? verdict.setDecimalComma(decimalComma) : verdict;
   }
 
-  List<ColumnSums> sums() {
-    return adder == null ? List.of() : adder.finish();
-  }
-
   private SeenRow copy(TableRows rows, int index) {
     return new SeenRow(figures.length).copy(rows.moveTo(index).lineNumber(), rows::rawField);
   }
@@ -210,9 +194,6 @@ final class TotalSearch implements TotalFinder.RowTexts {
   private void follow(long line) {
     if (nextLine != 0 && line != nextLine) {
       finder.gap();
-      if (adder != null) {
-        adder.gap();
-      }
     }
     nextLine = reader.window.nextLine;
   }

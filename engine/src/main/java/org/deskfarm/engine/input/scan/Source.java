@@ -85,7 +85,6 @@ public final class Source {
   /** The whole file, if a reader of this source has it at hand. */
   private @Nullable Opener whole;
 
-  private boolean isPart;
   private boolean beingJudged;
   private @Nullable TextEdges edges;
 
@@ -135,7 +134,7 @@ public final class Source {
       if (split.getVerdictOutdated() && stored.hasWholeFile(Judgements.MOST_RENEWED_BYTES)) {
         source.stored = FileVerdict.getDefaultInstance();
       }
-      source.isPart = !split.getWholeFile();
+
       sources.add(source);
     }
     return sources;
@@ -248,11 +247,6 @@ public final class Source {
     source.beingJudged = true;
     source.edges = edges;
     return source;
-  }
-
-  /** Whether its file may have other splits. */
-  public boolean isPart() {
-    return isPart;
   }
 
   public boolean isBeingJudged() {
