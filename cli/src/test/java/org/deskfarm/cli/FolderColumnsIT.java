@@ -1,5 +1,7 @@
 package org.deskfarm.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,8 +31,29 @@ final class FolderColumnsIT extends InOwnFolders {
     put("t/old.csv", "policy,town,premium\n1,Bath,640\n2,Hull,85\n");
     put("t/new/town=Bath/rows.csv", "policy,premium\n3,210\n");
     put("t/new/town=Hull/rows.csv", "policy,premium\n4,30\n");
-    rightOrRefused(
-        "town", () -> assertAnswer("SELECT sum(premium) FROM '~/t' WHERE town = 'Bath'", "850"));
+    assertAnswer("SELECT sum(premium) FROM '~/t' WHERE town = 'Bath'", "850");
+    assertThat(run("cat", "--table", "~/t").lines())
+        .containsExactlyInAnyOrder(
+            "policy,premium,town", "3,210,Bath", "4,30,Hull", "1,640,Bath", "2,85,Hull");
+    assertThat(run("head", "~/t/new")).contains("Hull");
+  }
+
+  @Test
+  void aScriptGetsAFoldersColumnOnlyByNamingIt() throws Exception {
+    put("t/year=2024/a.parquet", parquet("SELECT 'P1' AS policy, 10 AS paid"));
+    put("t/year=2025/b.csv", "policy,paid\nP2,20\n");
+    run("stream", "--input=~/t", "--output=~/all", "--csv", "--mapper=cat", "--reducers=0");
+    assertThat(run("cat", "~/all").lines().map(String::strip)).containsExactly("P1,10", "P2,20");
+    run(
+        "stream",
+        "--input=~/t",
+        "--output=~/named",
+        "--csv-columns=year,paid",
+        "--mapper=cat",
+        "--reducers=0");
+    assertThat(run("cat", "~/named").lines().map(String::strip))
+        .containsExactly("2024,10", "2025,20");
+    assertAnswer("SELECT year + 1, paid FROM '~/t' WHERE year > 2024", "2026,20");
   }
 
   @Test

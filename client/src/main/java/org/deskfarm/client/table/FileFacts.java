@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import org.deskfarm.format.schema.FolderValue;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.schema.ValueRange;
 import org.deskfarm.format.wire.ColumnType;
@@ -71,6 +72,9 @@ record FileFacts(
 
   @Override
   public Optional<ValueRange> range(int column) {
+    if (place(column) < 0) {
+      return isText(column) ? Optional.empty() : inFolder(column).flatMap(FolderValue::range);
+    }
     return isRanged(column)
         ? ranges.getOrDefault(place(column), Optional.empty())
         : Optional.empty();
@@ -78,12 +82,26 @@ record FileFacts(
 
   @Override
   public boolean isAllNull(int column) {
-    return place(column) < 0 || (isRanged(column) && range(column).isEmpty());
+    return place(column) < 0
+        ? inFolder(column).isEmpty()
+        : isRanged(column) && range(column).isEmpty();
   }
 
   @Override
   public boolean mayHold(int column, String key) {
-    return place(column) >= 0 && filter.test(place(column), key);
+    return place(column) >= 0
+        ? filter.test(place(column), key)
+        : inFolder(column).filter(value -> !isText(column) || key.equals(value.text())).isPresent();
+  }
+
+  /** Empty if it is NULL too. */
+  private Optional<FolderValue> inFolder(int column) {
+    return FolderValue.named(table.fields().get(column).column().getName(), file.folderValues())
+        .filter(value -> value.text() != null);
+  }
+
+  private boolean isText(int column) {
+    return table.fields().get(column).column().getType() == ColumnType.VARCHAR;
   }
 
   /**

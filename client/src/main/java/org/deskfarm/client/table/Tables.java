@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.deskfarm.api.Column;
@@ -25,6 +26,7 @@ import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.engine.input.scan.Readers;
 import org.deskfarm.engine.input.scan.RowInput;
 import org.deskfarm.engine.input.scan.RowReader;
+import org.deskfarm.format.schema.FolderValue;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.text.OptionsInForce;
@@ -35,6 +37,7 @@ import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.format.wire.TypedColumn;
 
 /**
  * Finds the table at a name or a pattern. A put stores its files' schemas. Those of older files and
@@ -174,6 +177,13 @@ public final class Tables {
                 ? text.typedValue(place)
                     .spell(text.field(place), table.fields().get(field).column())
                 : new String(row.plainField(place).toByteArray(), UTF_8);
+      }
+    }
+    for (int field = 0; field < values.length; field++) {
+      TypedColumn column = table.fields().get(field).column();
+      Optional<FolderValue> named = FolderValue.named(column.getName(), file.folderValues());
+      if (named.isPresent()) {
+        values[field] = new String(named.get().bytes(), UTF_8);
       }
     }
     return List.of(values);

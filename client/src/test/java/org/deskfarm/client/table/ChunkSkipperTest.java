@@ -246,6 +246,32 @@ class ChunkSkipperTest {
     assertThat(skips).isGreaterThan(100);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          line = 'motor'                   | false
+          line IN ('home', 'motor')        | false
+          line > 'home'                    | false
+          line IS NOT NULL AND year = 2024 | false
+          year(since) = 2020               | false
+          zone IS NULL                     | false
+          line = 'home'                    | true
+          line IS NULL                     | true
+          year < 2024 OR year > 2024       | true
+          since > '2020-03-01'             | true
+          zone = 'a'                       | true
+          """)
+  void aFileIsSkippedByItsFoldersNames(String condition, boolean skipped) throws Exception {
+    String path = "/t/line=motor/year=2024/since=2020-03-01/zone=NULL/a.csv";
+    var moved = new IndexedFile(stored.file().toBuilder().setPath(path).build(), stored.objects());
+    ChunkSkipper skipper = skipper(text, moved, moved::fetch, condition);
+    var _ = skipper.find();
+    assertThat(skipper.skippedBytes()).isEqualTo(skipped ? text.length : 0);
+  }
+
   private static ChunkSkipper skipper(
       byte[] bytes, IndexedFile put, ChunkSkipper.SectionFetcher fetcher, String condition)
       throws Exception {

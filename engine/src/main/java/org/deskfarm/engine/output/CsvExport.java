@@ -3,9 +3,11 @@ package org.deskfarm.engine.output;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Output;
@@ -17,6 +19,7 @@ import org.deskfarm.engine.input.scan.Readers;
 import org.deskfarm.engine.input.scan.RowInput;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.format.schema.FolderColumns;
+import org.deskfarm.format.schema.FolderValue;
 import org.deskfarm.format.text.Allowance;
 import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.wire.RecordKind;
@@ -80,6 +83,7 @@ public final class CsvExport {
       }
 
       int[] places = rows.fieldCount() == 0 ? new int[0] : placesIn(rows);
+      int ownColumns = places.length - rows.folderValues().size();
       while (rows.next()) {
         try {
           boolean blank = true;
@@ -91,7 +95,7 @@ public final class CsvExport {
             write(value, field, value.isEmpty() && rows.isEmptyText(places[field]));
           }
           hasBlankRows |= blank;
-          for (int field = places.length; field < rows.fieldCount(); field++) {
+          for (int field = ownColumns; field < rows.fieldCount(); field++) {
             if (!rows.plainField(field).isEmpty()) {
               throw new BadRecordException(
                   "field %d has a value, but no name, and some of the files lack that column"
@@ -132,14 +136,25 @@ public final class CsvExport {
 
   private List<String> keptNames(RowInput rows) {
     int dropped = Math.max(0, unnamed(rows) - unnamedKept);
-    return rows.columnNames().subList(0, rows.fieldCount() - dropped);
+    return Stream.concat(
+            rows.columnNames().stream().limit(rows.fieldCount() - dropped),
+            rows.folderValues().stream().map(FolderValue::name))
+        .toList();
+  }
+
+  /** From a place among the {@link #keptNames} to the reader's own. */
+  private static int placeOf(int kept, int count, RowInput rows) {
+    int own = count - rows.folderValues().size();
+    return kept < own ? kept : kept - own + rows.fieldCount();
   }
 
   private int[] placesIn(RowInput rows) {
     List<String> wanted = ColumnNames.comparable(names);
     List<String> found = ColumnNames.comparable(keptNames(rows));
     if (found.equals(wanted)) {
-      return IntStream.range(0, found.size()).toArray();
+      return IntStream.range(0, found.size())
+          .map(kept -> placeOf(kept, found.size(), rows))
+          .toArray();
     }
     int[] places =
         wanted.stream().mapToInt(found::indexOf).filter(i -> i >= 0).distinct().toArray();
@@ -149,11 +164,14 @@ public final class CsvExport {
           "%s has the header %s, but %s has %s; one table needs the same columns in each file"
               .formatted(
                   rows.file(),
-                  BadRecordException.quote(String.join(",", rows.columnNames())),
+                  BadRecordException.quote(
+                      String.join(
+                          ",",
+                          rows.folderValues().isEmpty() ? rows.columnNames() : keptNames(rows))),
                   firstFile,
                   BadRecordException.quote(String.join(",", names))));
     }
-    return places;
+    return Arrays.stream(places).map(kept -> placeOf(kept, found.size(), rows)).toArray();
   }
 
   private void write(Text value, int field) {

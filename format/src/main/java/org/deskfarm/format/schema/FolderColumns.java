@@ -9,9 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.wire.ColumnDoubt.Allowed;
 
@@ -19,9 +16,6 @@ import org.deskfarm.format.wire.ColumnDoubt.Allowed;
  * Whether some files make one table, by their columns' names. Queries and downloads both ask it.
  */
 public final class FolderColumns {
-  /** Hive keeps a column in folders' names, as in {@code year=2024}. */
-  private static final Pattern PARTITION = Pattern.compile("(?<=/)([^/=]+)=[^/]*(?=/)");
-
   private final Map<List<String>, Set<String>> keysByHeader = new HashMap<>();
 
   /** Each set of columns that some rows have, with its first file. */
@@ -29,9 +23,6 @@ public final class FolderColumns {
 
   // By a name without its layout.
   private final Map<String, Spelling> spellings = new HashMap<>();
-  private final Map<String, String> firstFolders = new HashMap<>();
-  private final Set<String> inSeveralFolders = new HashSet<>();
-  private final Map<String, Spelling> onlyInFolders = new LinkedHashMap<>();
   private final Map<String, Doubt> signed = new LinkedHashMap<>();
 
   private record Spelling(String name, String path) {}
@@ -43,16 +34,6 @@ public final class FolderColumns {
       return;
     }
     layouts.putIfAbsent(keys, path);
-    for (Matcher folder = PARTITION.matcher(path); folder.find(); ) {
-      String key = ColumnNames.withoutLayout(folder.group(1));
-      String first = firstFolders.putIfAbsent(key, folder.group());
-      if (first != null && !first.equals(folder.group())) {
-        inSeveralFolders.add(key);
-      }
-      if (!keys.contains(key)) {
-        onlyInFolders.putIfAbsent(key, new Spelling(folder.group(1), path));
-      }
-    }
   }
 
   /** Why the files are not one table, whichever columns are used. */
@@ -78,43 +59,23 @@ public final class FolderColumns {
 
   /** Why one of the table's columns can't be used. */
   public Optional<Doubt> doubt(String name) {
-    String key = ColumnNames.withoutLayout(name);
-    Spelling folder = onlyInFolders.get(key);
-    return folder == null
-        ? Optional.ofNullable(signed.get(key))
-        : Optional.of(
-            new Doubt(
-                Allowed.NOTHING,
-                "is only in the names of folders for some files, such as "
-                    + folder.path
-                    + ", whose rows would lack it",
-                "Take one folder at a time."));
+    return Optional.ofNullable(signed.get(ColumnNames.withoutLayout(name)));
   }
 
-  /** As {@link #problem}, for a reader of every column, to which rows must not look alike. */
+  /** As {@link #problem}, for a reader of every column. */
   public Optional<String> problemOfWhole() {
-    Stream<String> lost =
-        onlyInFolders.entrySet().stream()
-            .filter(
-                each ->
-                    inSeveralFolders.contains(each.getKey())
-                        || spellings.containsKey(each.getKey()))
-            .map(each -> each.getValue().name);
-    Stream<String> merged =
-        signed.keySet().stream().map(key -> Objects.requireNonNull(spellings.get(key)).name);
     return problem()
         .or(
             () ->
-                Stream.concat(lost, merged)
-                    .flatMap(
-                        name ->
-                            doubt(name)
-                                .map(
-                                    doubt ->
-                                        "the column \"%s\" %s. %s"
-                                            .formatted(name, doubt.cause(), doubt.cure()))
-                                .stream())
-                    .findFirst());
+                signed.entrySet().stream()
+                    .findFirst()
+                    .map(
+                        each ->
+                            "the column \"%s\" %s. %s"
+                                .formatted(
+                                    Objects.requireNonNull(spellings.get(each.getKey())).name,
+                                    each.getValue().cause(),
+                                    each.getValue().cure())));
   }
 
   private Set<String> addHeader(String path, List<String> names) {

@@ -20,6 +20,7 @@ import org.deskfarm.format.wire.TypedColumn;
 
 /**
  * Files as one table. Columns match by name, and come in the order in which they are first met.
+ * Those that only folders name come last.
  *
  * @param files those that have columns, in the order in which they were given
  */
@@ -58,6 +59,10 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
           + " if it is, or else with --columns";
     }
 
+    public List<FolderValue> folderValues() {
+      return FolderValue.of(file.getPath(), file.getPath().contains("=") ? names() : List.of());
+    }
+
     /** For each of the file's own columns. */
     public List<Optional<ValueRange>> ranges() {
       return ValueRanges.unpack(own.getColumnsList(), summary().getRangesList());
@@ -88,6 +93,7 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
         files.add(member);
       }
     }
+    addFolderValues(files, columns);
     return new TableSchema(columns.stream().map(Widening::field).toList(), List.copyOf(files));
   }
 
@@ -170,6 +176,32 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
 
   private static boolean isDoubted(TableFile file) {
     return file.summary().getVerdict().getHeaderUnproven();
+  }
+
+  private static void addFolderValues(List<TableFile> files, List<Widening> columns) {
+    Map<String, List<Widening>> byName = new HashMap<>();
+    for (TableFile file : files) {
+      for (FolderValue value : file.folderValues()) {
+        for (Widening column :
+            byName.computeIfAbsent(
+                ColumnNames.withoutLayout(value.name()),
+                key -> findOrAdd(key, value.name(), columns))) {
+          column.add(file, value);
+        }
+      }
+    }
+  }
+
+  private static List<Widening> findOrAdd(String key, String name, List<Widening> columns) {
+    List<Widening> found =
+        columns.stream()
+            .filter(each -> ColumnNames.withoutLayout(each.name()).equals(key))
+            .toList();
+    if (!found.isEmpty()) {
+      return found;
+    }
+    columns.add(new Widening(name));
+    return List.of(columns.getLast());
   }
 
   /** Finds a file's columns in the table, and adds those that are new. */

@@ -26,6 +26,10 @@ final class Widening {
   private @Nullable ValueRange range;
   private boolean rangeKnown = true;
   private int files;
+
+  /** A column that only folders name is read as DuckDB reads it, with no doubt. */
+  private boolean inFiles;
+
   private long textLead;
 
   /** Some file has more numbers and dates than texts, so other files' texts may be the mistake. */
@@ -35,8 +39,36 @@ final class Widening {
     this.name = name;
   }
 
+  String name() {
+    return name;
+  }
+
   void add(TableSchema.TableFile file, int place, Optional<ValueRange> own) {
-    TypedColumn column = file.own().getColumns(place);
+    inFiles = true;
+    add(
+        file,
+        file.own().getColumns(place),
+        own,
+        TextLeads.of(file.summary(), place),
+        file.own().getParquet());
+  }
+
+  /** It never counts as text, since a folder's name may well stand for a missing number. */
+  void add(TableSchema.TableFile file, FolderValue value) {
+    add(
+        file,
+        value.column(),
+        value.range(),
+        value.number().isPresent() ? -file.summary().getRows() : 0,
+        false);
+  }
+
+  private void add(
+      TableSchema.TableFile file,
+      TypedColumn column,
+      Optional<ValueRange> own,
+      long ownLead,
+      boolean parquet) {
     files++;
     if (column.getType() == ColumnType.NO_VALUES) {
       return;
@@ -46,11 +78,11 @@ final class Widening {
     }
     facts.add(column, own);
     boolean declaredText = column.getType() == ColumnType.VARCHAR && column.getTraits() == 0;
-    long lead = declaredText ? 0 : TextLeads.of(file.summary(), place);
+    long lead = declaredText ? 0 : ownLead;
     textLead += lead;
     hasFileOfNumbers |= lead < 0;
     examples.putIfAbsent(ColumnTypes.spell(column), file.file().getPath());
-    typedInParquet |= file.own().getParquet() && column.getType() != ColumnType.VARCHAR;
+    typedInParquet |= parquet && column.getType() != ColumnType.VARCHAR;
     rangeKnown &= own.isPresent();
     own.ifPresent(values -> range = range == null ? values : range.union(values));
   }
@@ -84,6 +116,7 @@ final class Widening {
     }
     Optional<Doubt> doubt =
         Doubt.of(column, textLead > 0)
+            .filter(_ -> inFiles)
             .map(
                 found ->
                     examples.size() == 1

@@ -145,17 +145,11 @@ class QueryTablesTest {
   }
 
   @Test
-  void aColumnThatSomeFilesKeepInTheirFoldersNamesIsNotNull() {
+  void aColumnThatSomeFilesKeepInTheirFoldersNamesCanBeUsed() {
     columns.addAllColumns(ColumnTypes.parse("region VARCHAR"));
     addFile("/t/region=north/data", "code VARCHAR", 1);
-    assertThat(plan("SELECT code FROM '/t'").getNamesList()).containsExactly("code");
-    for (String statement :
-        List.of(
-            "FROM '/t'",
-            "SELECT code FROM '/t' WHERE region = 'north'",
-            "SELECT count(region) FROM '/t'")) {
-      assertThatThrownBy(() -> plan(statement)).hasMessageContaining("/t/region=north/data");
-    }
+    assertThat(plan("SELECT code FROM '/t' WHERE region = 'north'").getTables(0).getDoubtsList())
+        .isEmpty();
   }
 
   @Test

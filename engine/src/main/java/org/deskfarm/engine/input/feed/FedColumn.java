@@ -11,6 +11,8 @@ import org.deskfarm.engine.input.parquet.ParquetBatch;
 import org.deskfarm.engine.input.scan.RowSplitter;
 import org.deskfarm.format.scan.Words;
 import org.deskfarm.format.schema.ColumnTypes;
+import org.deskfarm.format.schema.FolderValue;
+import org.deskfarm.format.schema.ValueRange;
 import org.deskfarm.format.table.Cells;
 import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.SqlColumn;
@@ -75,6 +77,25 @@ final class FedColumn {
     Arrays.fill(values.nulls, from, values.count, 1);
     Arrays.fill(values.low, from, values.count, 0);
     Arrays.fill(values.high, from, values.count, 0);
+  }
+
+  /** So many times over. The column's type is that of the value, or a wider one. */
+  void add(FolderValue value, int count) {
+    if (value.text() == null || count == 0) {
+      addNulls(count);
+      return;
+    }
+    switch (type.getType()) {
+      case VARCHAR -> addBytes(value.bytes(), 0, value.bytes().length, false);
+      case FLOAT, DOUBLE -> addReal(value.number().orElseThrow().doubleValue());
+      case DATE -> add(value.number().orElseThrow().longValueExact() / ValueRange.MICROS_PER_DAY);
+      default -> add(value.number().orElseThrow().setScale(type.getScale()).unscaledValue());
+    }
+    int from = values.count;
+    values.count += count - 1;
+    Arrays.fill(values.nulls, from, values.count, 0);
+    Arrays.fill(values.low, from, values.count, values.low[from - 1]);
+    Arrays.fill(values.high, from, values.count, values.high[from - 1]);
   }
 
   void add(long value) {

@@ -4,9 +4,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.engine.TaskContext;
@@ -17,6 +19,7 @@ import org.deskfarm.engine.input.scan.Readers;
 import org.deskfarm.engine.input.scan.RowInput;
 import org.deskfarm.engine.input.scan.RowReader;
 import org.deskfarm.engine.input.scan.Source;
+import org.deskfarm.format.schema.FolderValue;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.QueryTable;
@@ -42,8 +45,8 @@ public final class TableFeed implements BlockSource, Closeable {
   private final Readers readers;
   private final List<FedColumn> targets;
 
-  /** The columns that the file at hand lacks. */
-  private final List<FedColumn> absent = new ArrayList<>();
+  /** The columns that the file at hand lacks, with the values that its folders give them. */
+  private final Map<FedColumn, Optional<FolderValue>> absent = new LinkedHashMap<>();
 
   private @Nullable RowInput input;
   private @Nullable FileFeed file;
@@ -125,7 +128,9 @@ public final class TableFeed implements BlockSource, Closeable {
       FileFeed open = file != null ? file : open(sources.next());
       int added = rowsLeft == 0 ? 0 : open.add(Math.clamp(rowsLeft, 1, RowBlock.MOST_ROWS - rows));
       rowsLeft -= added;
-      absent.forEach(column -> column.addNulls(added));
+      absent.forEach(
+          (column, value) ->
+              value.ifPresentOrElse(each -> column.add(each, added), () -> column.addNulls(added)));
       rows += added;
       if (added == 0) {
         close();
@@ -163,7 +168,11 @@ public final class TableFeed implements BlockSource, Closeable {
     for (int column = 0; column < targets.size(); column++) {
       FedColumn target = targets.get(column);
       target.place = names.indexOf(columns.get(column).getName());
-      (target.place < 0 ? absent : present).add(target);
+      if (target.place >= 0) {
+        present.add(target);
+      } else {
+        absent.put(target, FolderValue.named(target.type.getName(), rows.folderValues()));
+      }
     }
     file =
         rows instanceof ParquetRows parquet

@@ -156,13 +156,13 @@ final class FileChecks implements RowChecks {
       requireNoOtherHeader();
       return true;
     }
-    boolean known = named.stream().anyMatch(places::has);
+    boolean known = named.stream().anyMatch(places::isOwn);
     if (!header.sample().isEmpty()) {
       guesses.requireOneDelimiter();
     }
-    if (!known && !named.isEmpty() && header.sample().isEmpty()) {
+    if (!known && header.sample().isEmpty()) {
       // With no row to map, the job would never find its columns missing.
-      places.of(named.getFirst());
+      named.forEach(places::of);
     }
     boolean proven =
         known || options.getHasHeader() || HeaderCheck.proves(header, found.source().path());

@@ -12,6 +12,7 @@ import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.parquet.ConstantValues;
 import org.deskfarm.engine.input.parquet.ParquetBudget;
 import org.deskfarm.engine.input.parquet.ParquetColumn;
 import org.deskfarm.engine.input.parquet.ParquetFile;
@@ -20,6 +21,7 @@ import org.deskfarm.engine.input.parquet.RangeIndex;
 import org.deskfarm.engine.input.values.Dates;
 import org.deskfarm.engine.input.values.Numbers;
 import org.deskfarm.format.scan.Digits;
+import org.deskfarm.format.schema.FolderValue;
 import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ public final class ParquetRows implements RowInput {
   private final List<String> names;
   private final int storedColumns;
   private final List<RangeIndex> indexes;
+  private final List<FolderValue> folders;
   private final Places places;
   private final @Nullable ParquetValues[] columns;
 
@@ -66,8 +69,9 @@ public final class ParquetRows implements RowInput {
     indexes = file.indexes();
     storedColumns = file.names().size();
     names = Stream.concat(file.names().stream(), indexes.stream().map(RangeIndex::name)).toList();
-    places = new Places(names);
-    columns = new ParquetValues[names.size()];
+    folders = FolderValue.of(path, names);
+    places = new Places(names, folders);
+    columns = new ParquetValues[names.size() + folders.size()];
     options = readers.optionsOf(source);
     withheldMark = readers.withheldFrom(source).getDecimalMark();
     textNumbers = new Numbers(options.getDecimalMark(), withheldMark.equals(","));
@@ -129,6 +133,11 @@ public final class ParquetRows implements RowInput {
   @Override
   public boolean has(Column column) {
     return places.has(column);
+  }
+
+  @Override
+  public List<FolderValue> folderValues() {
+    return folders;
   }
 
   @Override
@@ -294,7 +303,9 @@ public final class ParquetRows implements RowInput {
       values =
           place < storedColumns
               ? new ParquetColumn(file, file.column(place), groups, budget, accented)
-              : indexes.get(place - storedColumns).after(rowsBefore);
+              : place < names.size()
+                  ? indexes.get(place - storedColumns).after(rowsBefore)
+                  : new ConstantValues(folders.get(place - names.size()).bytes());
       columns[place] = values;
     }
     return values;

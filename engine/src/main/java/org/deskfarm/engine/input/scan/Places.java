@@ -6,8 +6,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
+import org.deskfarm.format.schema.FolderValue;
 import org.deskfarm.format.text.ColumnNames;
 
 /** Where each column is in one file. An exact name comes before one in other case or spacing. */
@@ -17,6 +19,7 @@ public final class Places {
   private static final int REPEATED = -2;
 
   private final List<String> names;
+  private final int ownColumns;
   private final Supplier<String> description;
   private final Map<String, Integer> exact = new HashMap<>();
   private final Map<String, Integer> loose = new HashMap<>();
@@ -24,12 +27,13 @@ public final class Places {
   private int[] byId;
 
   /** Of a file that names its columns apart from its rows. */
-  Places(List<String> names) {
-    this(names, () -> describeDeclared(names));
+  Places(List<String> names, List<FolderValue> folders) {
+    this(names, folders, () -> describeDeclared(names));
   }
 
-  Places(List<String> names, Supplier<String> description) {
-    this.names = names;
+  Places(List<String> own, List<FolderValue> folders, Supplier<String> description) {
+    names = Stream.concat(own.stream(), folders.stream().map(FolderValue::name)).toList();
+    ownColumns = own.size();
     this.description = description;
     for (int place = 0; place < names.size(); place++) {
       String name = names.get(place);
@@ -57,7 +61,12 @@ public final class Places {
     return id < byId.length && byId[id] >= 0 ? byId[id] : findLate(column);
   }
 
-  public boolean has(Column column) {
+  /** Whether the file's header has it, and not just a folder's name. */
+  public boolean isOwn(Column column) {
+    return has(column) && lookUp(column) < ownColumns;
+  }
+
+  boolean has(Column column) {
     return lookUp(column) != MISSING;
   }
 

@@ -5,12 +5,16 @@ import java.util.List;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
 import org.deskfarm.api.Text;
+import org.deskfarm.format.schema.FolderValue;
 import org.jspecify.annotations.Nullable;
 
 /** An input format that has named columns. {@link Readers} picks one for each source. */
 public interface RowInput extends RecordInput, Row {
-  /** A column's place from 0, among the {@link #columnNames}. */
+  /** A column's place from 0, among the {@link #columnNames} and then the {@link #folderValues}. */
   int placeOf(Column column);
+
+  /** The columns that only the file's folders name. They are found by name, but not listed. */
+  List<FolderValue> folderValues();
 
   /** A value for a reader that knows no types, with dates and numbers in their plain spellings. */
   Text plainField(int place);

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
@@ -13,6 +12,7 @@ import org.deskfarm.engine.input.values.Numbers;
 import org.deskfarm.engine.input.values.Padding;
 import org.deskfarm.engine.input.values.TypedValue;
 import org.deskfarm.format.scan.Digits;
+import org.deskfarm.format.schema.FolderValue;
 import org.deskfarm.format.table.Table;
 import org.deskfarm.format.text.ColumnReading;
 import org.deskfarm.format.text.Head;
@@ -35,6 +35,8 @@ public final class RowReader extends RecordReader implements RowInput {
   private final Readers readers;
   private final Dates plainDates;
   private final int fieldCount;
+  private final List<FolderValue> folders;
+  private final List<byte[]> folderBytes;
   private final boolean padded;
   private final TableRows tableRows;
   private @Nullable PlainValues plainValues;
@@ -73,8 +75,14 @@ public final class RowReader extends RecordReader implements RowInput {
     fieldCount = plan.names().size();
     padded = plan.padded();
     regularFields = plan.width() == fieldCount ? fieldCount : -1;
-    places = new Places(plan.names(), plan.description());
-    values = new Text[fieldCount];
+    // A schema stays with a file that is moved.
+    folders =
+        source.isBeingJudged() || fieldCount == 0
+            ? List.of()
+            : FolderValue.of(source.path(), plan.names());
+    folderBytes = folders.stream().map(FolderValue::bytes).toList();
+    places = new Places(plan.names(), folders, plan.description());
+    values = new Text[fieldCount + folders.size()];
     Arrays.setAll(values, _ -> new Text());
     // Semicolons come from places where 1.234 is over a thousand.
     numbers =
@@ -159,14 +167,22 @@ public final class RowReader extends RecordReader implements RowInput {
   }
 
   @Override
+  public List<FolderValue> folderValues() {
+    return folders;
+  }
+
+  @Override
   public int placeOf(Column column) {
     return places.of(column);
   }
 
   /** A value, without its quotes, by its place from 0. */
   public Text field(int index) {
-    Text value = values[Objects.checkIndex(index, fieldCount)];
-    if (index >= splitter.fields()) {
+    Text value = values[index];
+    if (index >= fieldCount) {
+      byte[] named = folderBytes.get(index - fieldCount);
+      return value.wrap(named, 0, named.length);
+    } else if (index >= splitter.fields()) {
       return value.wrap(window.bytes, 0, 0);
     }
     nullWords.apply(splitter.value(index, value));
@@ -203,7 +219,7 @@ public final class RowReader extends RecordReader implements RowInput {
     if (plainValues == null) {
       plainValues = new PlainValues(this, options, plan.withheldMark(), numbers, dates);
     }
-    return plainValues.of(index, field(index));
+    return index < fieldCount ? plainValues.of(index, field(index)) : field(index);
   }
 
   @Override

@@ -45,19 +45,19 @@ final class TableBatch extends Batch {
 
   @Override
   public Longs getLongs(Column column) {
-    long[] stored = rows.stored(column).hasBlanks() ? null : rows.wholeNumbers(column);
+    long[] stored = rows.isDense(column) ? rows.wholeNumbers(column) : null;
     return stored != null ? column(stored) : super.getLongs(column);
   }
 
   @Override
   public Longs getLongs(Serial serial) {
-    long[] stored = rows.stored(serial.column()).hasBlanks() ? null : rows.serials(serial);
+    long[] stored = rows.isDense(serial.column()) ? rows.serials(serial) : null;
     return stored != null ? column(stored) : super.getLongs(serial);
   }
 
   @Override
   public Longs getScaled(Column column, int decimals) {
-    Figures stored = rows.stored(column).hasBlanks() ? null : rows.figures(column);
+    Figures stored = rows.isDense(column) ? rows.figures(column) : null;
     return stored != null && stored.scale() == decimals
         ? column(stored.values())
         : super.getScaled(column, decimals);
@@ -100,7 +100,7 @@ final class TableBatch extends Batch {
       derived.set(used, new long[size() + size() / 8]);
     }
     long[] halves = derived.get(used);
-    long[] written = rows.stored(column).dates();
+    long[] written = rows.storedDates(column);
     if (written == null || !dates.inCalendar(written, size(), shift, halves)) {
       rows.readDates(column, shift, halves);
     }

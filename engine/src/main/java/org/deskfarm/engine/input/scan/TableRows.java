@@ -59,6 +59,9 @@ public final class TableRows implements Row {
   private final long[][] numbersById;
   private final long[][] datesById;
 
+  /** The places from this one on are those of folders' values, which the table lacks. */
+  private final int storedColumns;
+
   private long firstLine;
   private int row;
   private int rows;
@@ -69,6 +72,7 @@ public final class TableRows implements Row {
     numbers = reader.numbers;
     dates = reader.dates;
     values = reader.values;
+    storedColumns = reader.fieldCount();
     batch = new TableBatch(this, dates);
     ascii = new boolean[values.length];
     figureColumns = new Figures[values.length];
@@ -94,6 +98,7 @@ public final class TableRows implements Row {
     Arrays.fill(dateColumns, null);
     Arrays.fill(spelledDates, null);
     Arrays.fill(tried, 0);
+    Arrays.fill(tried, storedColumns, tried.length, WHOLE | FIGURES | DATES);
     Arrays.fill(textColumns, null);
     Arrays.fill(serials, null);
     Arrays.fill(numbersById, null);
@@ -131,8 +136,15 @@ public final class TableRows implements Row {
     return reader.splitter.value(cells.bytes(), cells.start(row), cells.end(row), values[place]);
   }
 
-  TableColumn stored(Column column) {
-    return table.column(places.of(column));
+  /** Whether the table has a value of it in every row. */
+  boolean isDense(Column column) {
+    int place = places.of(column);
+    return place < storedColumns && !table.column(place).hasBlanks();
+  }
+
+  long @Nullable [] storedDates(Column column) {
+    int place = places.of(column);
+    return place < storedColumns ? table.column(place).dates() : null;
   }
 
   /** What {@link #getLong} gives for each row that isn't blank, if it is stored so. */
@@ -182,8 +194,9 @@ public final class TableRows implements Row {
 
   @Override
   public boolean isEmpty(Column column) {
-    TableColumn stored = table.column(places.of(column));
-    return stored.hasForm()
+    int place = places.of(column);
+    TableColumn stored = place < storedColumns ? table.column(place) : null;
+    return stored != null && stored.hasForm()
         ? stored.isBlank(row) && stored.blanksAreEmpty()
         : peekText(column).isEmpty();
   }
@@ -191,6 +204,9 @@ public final class TableRows implements Row {
   @Override
   public Text peekText(Column column) {
     int place = places.of(column);
+    if (place >= storedColumns) {
+      return reader.field(place).asValue();
+    }
     Cells cells = textColumns[place] != null ? textColumns[place] : findText(place);
     Text value =
         reader.splitter.value(cells.bytes(), cells.start(row), cells.end(row), values[place]);
@@ -268,7 +284,7 @@ public final class TableRows implements Row {
 
   /** A column is checked once a table, so any other serial that is asked of it reads its text. */
   private long @Nullable [] findSerials(Serial serial, int place) {
-    if (serials[place] != null) {
+    if (serials[place] != null || place >= storedColumns) {
       return null;
     }
     serials[place] = serial;

@@ -26,7 +26,7 @@ class MinusZeroTest {
   void aZeroIsReadAsJavaReadsIt(String zero) throws IOException {
     var change = Column.named("change");
     List<String> written =
-        IntStream.range(0, 30_000)
+        IntStream.range(0, 120_000)
             .mapToObj(row -> row % 900 == 5 ? zero : row % 70 + ".25")
             .toList();
     byte[] text =
@@ -36,7 +36,7 @@ class MinusZeroTest {
             .getBytes(UTF_8);
     List<Double> read = new ArrayList<>();
     for (Source split :
-        StoredFile.put(folder, text, 100_000).judged(text).sources(RecordKind.CSV_ROWS, 1)) {
+        StoredFile.put(folder, text, 400_000).judged(text).sources(RecordKind.CSV_ROWS, 1)) {
       try (RowReader rows = Inference.rows(split, Records.DEFAULTS)) {
         for (TableRows table; (table = rows.nextTable()) != null || rows.next(); ) {
           if (table == null) {

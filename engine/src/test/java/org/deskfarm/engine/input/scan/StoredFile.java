@@ -71,6 +71,10 @@ public record StoredFile(Manifest manifest, List<Extent> extents) {
   }
 
   public List<Source> sources(RecordKind kind, int slices) {
+    return sources(PATH, kind, slices);
+  }
+
+  public List<Source> sources(String path, RecordKind kind, int slices) {
     var workload = Workload.newBuilder().addAllExtents(extents);
     for (int i = 0; i < manifest.getChunksCount(); i++) {
       List<Chunk> chunks = Splits.chunksOf(manifest, i, kind);
@@ -80,7 +84,7 @@ public record StoredFile(Manifest manifest, List<Extent> extents) {
             .getMapBuilder()
             .addSplits(
                 Splits.of(manifest, manifest.getChunksList(), i, kind)
-                    .setPath(PATH)
+                    .setPath(path)
                     .setSlice(slice)
                     .setSlices(slices));
       }
