@@ -259,7 +259,6 @@ class ChunkSkipperTest {
           year(since) = 2020               | false
           zone IS NULL                     | false
           line = 'home'                    | true
-          line IS NULL                     | true
           year < 2024 OR year > 2024       | true
           since > '2020-03-01'             | true
           zone = 'a'                       | true

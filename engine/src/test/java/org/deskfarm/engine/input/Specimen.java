@@ -118,7 +118,7 @@ record Specimen(String path, byte[] content, TextOptions options) {
         "%s %s %s %d"
             .formatted(
                 hex(schema.columns()),
-                hex(withoutShortcut(schema.summary())),
+                hex(withoutFlags(schema.summary())),
                 schema.problem(),
                 schema.emptyRows()));
     if (index != null) {
@@ -127,10 +127,13 @@ record Specimen(String path, byte[] content, TextOptions options) {
     }
   }
 
-  /** It only spares readers some work, as their answers show. */
-  private static FileSummary withoutShortcut(FileSummary summary) {
+  /** Without the flags that 0.5.0 lacked. The other answers show what they do. */
+  private static FileSummary withoutFlags(FileSummary summary) {
     return summary.hasVerdict()
-        ? summary.toBuilder().setVerdict(summary.getVerdict().toBuilder().clearPlainHead()).build()
+        ? summary.toBuilder()
+            .clearLeadsOmitMarkers()
+            .setVerdict(summary.getVerdict().toBuilder().clearPlainHead())
+            .build()
         : summary;
   }
 

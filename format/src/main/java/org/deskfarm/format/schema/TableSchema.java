@@ -130,8 +130,10 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
             splits.stream().anyMatch(each -> each.getSummary().getVerdict().getHeaderUnproven()));
     List<TypedColumn> types = columns.stream().map(Widening::column).toList();
     summary.addAllRanges(ValueRanges.pack(types, columns.stream().map(Widening::range).toList()));
-    summary.addAllTextLeads(
-        TextLeads.pack(columns.stream().mapToLong(Widening::textLead), summary.getRows()));
+    summary
+        .setLeadsOmitMarkers(first.getSummary().getLeadsOmitMarkers())
+        .addAllTextLeads(
+            TextLeads.pack(columns.stream().mapToLong(Widening::textLead), summary.getRows()));
 
     return first.toBuilder()
         .setColumns(ColumnList.newBuilder().addAllColumns(types).build().toByteString())

@@ -5,9 +5,9 @@ import java.util.stream.LongStream;
 import org.deskfarm.format.wire.FileSummary;
 
 /**
- * How many more texts than numbers and dates each column of a file has. Each is stored with the
- * file's rows added, so a column of nothing but numbers has 0, and so has one of which less is
- * known.
+ * How many more texts than numbers and dates each column of a file has, markers aside. Each is
+ * stored with the file's rows added, so a column of nothing but numbers has 0, and so has one of
+ * which less is known.
  */
 public final class TextLeads {
   /** Every seat holds them for every file. */

@@ -32,7 +32,10 @@ final class Widening {
 
   private long textLead;
 
-  /** Some file has more numbers and dates than texts, so other files' texts may be the mistake. */
+  /** Release 0.5.0 judged some file, and counted its markers as texts. */
+  private boolean leadMayBeMarkers;
+
+  /** Some file has more numbers and dates than texts. */
   private boolean hasFileOfNumbers;
 
   Widening(String name) {
@@ -45,12 +48,12 @@ final class Widening {
 
   void add(TableSchema.TableFile file, int place, Optional<ValueRange> own) {
     inFiles = true;
-    add(
-        file,
-        file.own().getColumns(place),
-        own,
-        TextLeads.of(file.summary(), place),
-        file.own().getParquet());
+    TypedColumn column = file.own().getColumns(place);
+    leadMayBeMarkers |=
+        column.getType() == ColumnType.VARCHAR
+            && column.getTraits() != 0
+            && !file.summary().getLeadsOmitMarkers();
+    add(file, column, own, TextLeads.of(file.summary(), place), file.own().getParquet());
   }
 
   /** It never counts as text, since a folder's name may well stand for a missing number. */
@@ -130,10 +133,9 @@ final class Widening {
 
   /** Only a whole table can be weighed, since one more file may turn the scale. */
   private ColumnFacts weighed() {
-    return textLead > 0
-            && !hasFileOfNumbers
-            && facts.has(ValueTrait.MANY_TEXTS)
-            && facts.column().getType() == ColumnType.VARCHAR
+    boolean leadHolds =
+        !leadMayBeMarkers || (facts.has(ValueTrait.MANY_TEXTS) && !hasFileOfNumbers);
+    return textLead > 0 && leadHolds && facts.column().getType() == ColumnType.VARCHAR
         ? ColumnFacts.ofFreeText()
         : facts;
   }

@@ -84,8 +84,7 @@ final class ColumnSurvey {
 
   /** Whether no further value can change anything. */
   boolean isSettled() {
-    return isText
-        && (declared != null ? hasValues : doubts >= ENOUGH_DOUBTS && !texts.areFreeText());
+    return isText && (declared != null ? hasValues : doubts >= ENOUGH_DOUBTS && texts.lead() <= 0);
   }
 
   /**
@@ -95,12 +94,16 @@ final class ColumnSurvey {
    */
   int add(Text field) {
     if (declared == null) {
-      if (texts.areMany() && isSurelyText(field)) {
-        texts.addUnjudged(1);
-        return 1;
+      if (texts.areMany()
+          && isSurelyText(field)
+          && field.byteAt(0) != '#'
+          && !UntypedSpellings.hasCurrencyCode(field)) {
+        int weight = MissingMarkers.isWord(field) ? 0 : 1;
+        texts.addUnjudged(weight);
+        return weight;
       }
       int weight = texts.addIfKnown(field);
-      return weight != 0 ? weight : addJudged(field);
+      return weight != TextShapes.UNKNOWN ? weight : addJudged(field);
     } else if (isText) {
       hasValues |= !field.isEmpty();
     } else if (field.length() > ColumnTypes.LONG_PRECISION
@@ -149,9 +152,14 @@ final class ColumnSurvey {
     hasValues = true;
   }
 
-  /** Takes ids that share a prefix, as P0012 does, by one of them. False if it isn't a letter. */
+  /** Takes ids that share a prefix, as P0012 does, by one of them. False unless it is text. */
   boolean addSerials(Text first, long count) {
-    boolean codes = declared == null && Character.isLetter(first.byteAt(0));
+    boolean codes =
+        declared == null
+            && Character.isLetter(first.byteAt(0))
+            && judge.judge(first) == ColumnType.VARCHAR
+            && TextShapes.PLAIN.contains(judge.trait)
+            && TextShapes.weigh(first, judge.trait) == 1;
     if (codes) {
       add(first);
       texts.addUnjudged(count - 1);

@@ -314,8 +314,10 @@ final class TextJudge {
       }
       var ranges = Arrays.stream(surveys).map(ColumnSurvey::range).toList();
       summary.setRows(rows).addAllRanges(ValueRanges.pack(columns.getColumnsList(), ranges));
-      summary.addAllTextLeads(
-          TextLeads.pack(Arrays.stream(surveys).mapToLong(each -> each.textLead(rows)), rows));
+      summary
+          .setLeadsOmitMarkers(true)
+          .addAllTextLeads(
+              TextLeads.pack(Arrays.stream(surveys).mapToLong(each -> each.textLead(rows)), rows));
     }
     return new FileSchema(columns.build(), summary.build(), problem, checks.filter.emptyRows());
   }

@@ -16,14 +16,15 @@ import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.ValueTrait;
 
 /**
- * The kinds of text in one column. Texts that differ only in their digits are of one kind. A few
- * kinds beside numbers may all stand for missing ones, however often they come; many kinds are
- * names or notes, among which a number is just another text.
+ * Weighs a column's texts against its numbers and dates. It remembers the kinds of text, which
+ * differ in more than their digits, to spare judging them again.
  */
 final class TextShapes {
   /** Of the text that no option makes a number or a date of. */
   static final Set<ValueTrait> PLAIN =
       EnumSet.of(ValueTrait.WORD, ValueTrait.CODED, ValueTrait.UNTYPED, ValueTrait.UNTYPED_OR_CODE);
+
+  static final int UNKNOWN = Integer.MIN_VALUE;
 
   private static final int MOST_PLACEHOLDERS = 32;
   private static final int MOST_LOOKALIKES = 10_000;
@@ -37,10 +38,12 @@ final class TextShapes {
 
   private final Set<Long> kinds = new HashSet<>();
 
-  /** The hashes of some shapes that are text whatever their digits. */
+  /** The hashes of some shapes that are text whatever their digits, and their weights. */
   private long[] known = {};
 
-  /** What some values add to the lead whose shape both months and codes have. */
+  private byte[] knownWeights = {};
+
+  /** The weights of some values whose shape both months and codes have. */
   private final Map<String, Integer> lookalikes = new HashMap<>();
 
   /** How many more texts there are than numbers and dates. */
@@ -48,29 +51,28 @@ final class TextShapes {
 
   private int lateShapes;
 
-  /** Counts the field if it needs no judging, and returns what it added to the lead; or else 0. */
+  /** Counts the field if it needs no judging, and returns its weight; or else {@link #UNKNOWN}. */
   int addIfKnown(Text field) {
-    if (known.length > 0) {
-      long shape = hash(field, false);
-      if (known[slot(shape)] == shape) {
-        lead++;
-        return 1;
-      }
+    int weight = UNKNOWN;
+    long shape = known.length > 0 ? hash(field, false) : 0;
+    if (shape != 0 && known[slot(shape)] == shape) {
+      weight = knownWeights[slot(shape)];
+    } else if (!lookalikes.isEmpty()) {
+      weight = lookalikes.getOrDefault(TypedValue.string(field), UNKNOWN);
     }
-    int weight = lookalikes.isEmpty() ? 0 : lookalikes.getOrDefault(TypedValue.string(field), 0);
-    lead += weight;
+    lead += weight == UNKNOWN ? 0 : weight;
     return weight;
   }
 
   /** Counts the {@link #PLAIN} text that the judge has just seen. It uses the judge again. */
   void add(Text field, ValueJudge judge) {
+    int weight = weigh(field, judge.trait);
+    lead += weight;
     if (judge.trait == ValueTrait.UNTYPED_OR_CODE
         || UntypedSpellings.mayBeSmallAmount(TypedValue.string(field).strip())) {
-      lead--;
-      rememberLookalike(field, -1);
+      rememberLookalike(field, weight);
       return;
     }
-    lead++;
     if (areMany()) {
       if (lateShapes == MOST_LATE_SHAPES) {
         return;
@@ -79,20 +81,41 @@ final class TextShapes {
     }
     // Ones fit every part of a date or a time but the year, which must be a likely one.
     String ones = DIGIT.matcher(new String(field.toByteArray(), UTF_8)).replaceAll("1");
-    boolean untyped = judge.trait == ValueTrait.UNTYPED;
+    String dated = ones.replace("1111", "2011");
     boolean coded = isPlainText(ones, judge);
-    boolean alwaysText = coded && isPlainText(ones.replace("1111", "2011"), judge);
+    boolean alwaysText = coded && isPlainText(dated, judge);
     if (judge.trait == ValueTrait.UNTYPED_OR_CODE) {
-      rememberLookalike(field, 1);
-    } else if (alwaysText && (untyped || judge.trait != ValueTrait.UNTYPED)) {
-      known = known.length == 0 ? new long[1 << REMEMBERED_BITS] : known;
+      rememberLookalike(field, weight);
+    } else if (alwaysText && weigh(Text.of(dated), judge.trait) == weight) {
+      if (known.length == 0) {
+        known = new long[1 << REMEMBERED_BITS];
+        knownWeights = new byte[known.length];
+      }
       known[slot(hash(field, false))] = hash(field, false);
+      knownWeights[slot(hash(field, false))] = (byte) weight;
     }
     // Only its digits keep the sort code 20-45-67 from being a date, so each such is a kind.
     kinds.add(
         coded || Numbers.mayBeNumber(field)
             ? hash(field, true)
             : Arrays.hashCode(field.toByteArray()));
+  }
+
+  /**
+   * Of a {@link #PLAIN} value: 1 for text, and -1 for a number or a date that no type keeps. A
+   * marker has 0, and so has a code that is also how amounts are written, as 00950 and EUR950 are.
+   */
+  static int weigh(Text field, ValueTrait trait) {
+    String value = TypedValue.string(field).strip();
+    if (trait == ValueTrait.UNTYPED
+        || trait == ValueTrait.UNTYPED_OR_CODE
+        || UntypedSpellings.mayBeSmallAmount(value)) {
+      return -1;
+    }
+    return MissingMarkers.include(field)
+            || (trait == ValueTrait.CODED && UntypedSpellings.mayBeAmountOrDate(value))
+        ? 0
+        : 1;
   }
 
   /** Counts texts whose kinds are known already, or no longer matter. */

@@ -1,10 +1,13 @@
 package org.deskfarm.engine.input.infer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Month;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.deskfarm.api.Text;
 import org.deskfarm.engine.input.values.Currencies;
 import org.deskfarm.format.wire.ValueTrait;
 
@@ -62,6 +65,10 @@ final class UntypedSpellings {
 
   private static final Pattern SIZE = Pattern.compile("\\d\\d?\\h?\\p{L}{2}");
 
+  private static final int CURRENCY_LETTERS = 3;
+  private static final Pattern WITH_MONTH =
+      Pattern.compile("\\d\\d?[-/\\h]" + MONTH + "[-/\\h]" + DAY_OR_YEAR);
+
   private UntypedSpellings() {}
 
   /** Of a text that has a digit, and that no option makes a number or a date of. */
@@ -85,6 +92,35 @@ final class UntypedSpellings {
    */
   static boolean mayBeSmallAmount(String code) {
     return SIZE.matcher(code).matches() && traitByLetters(code) == ValueTrait.UNTYPED_OR_CODE;
+  }
+
+  /** Whether a code is a figure with at most a currency in front, or a date as 3-Sept-24 is. */
+  static boolean mayBeAmountOrDate(String code) {
+    int letters =
+        code.length() > CURRENCY_LETTERS && Currencies.isName(code.substring(0, CURRENCY_LETTERS))
+            ? CURRENCY_LETTERS
+            : 0;
+    return AMOUNT.matcher(code).region(letters, code.length()).matches()
+        || WITH_MONTH.matcher(code).matches();
+  }
+
+  /** Quick. Whether a currency's code stands before or after a digit, as in EUR 900. */
+  static boolean hasCurrencyCode(Text value) {
+    int last = value.length() - 1;
+    if (last < CURRENCY_LETTERS
+        || last >= Currencies.LONGEST_AMOUNT
+        || isDigit(value, 0) == isDigit(value, last)) {
+      return false;
+    }
+    int from = isDigit(value, 0) ? value.length() - CURRENCY_LETTERS : 0;
+    return Character.isUpperCase(value.byteAt(from + CURRENCY_LETTERS - 1))
+        && value.byteAt(from == 0 ? CURRENCY_LETTERS : from - 1) <= '9'
+        && Currencies.isName(
+            new String(value.bytes(), value.offset() + from, CURRENCY_LETTERS, UTF_8));
+  }
+
+  private static boolean isDigit(Text value, int at) {
+    return value.byteAt(at) >= '0' && value.byteAt(at) <= '9';
   }
 
   private static ValueTrait traitByLetters(String value) {

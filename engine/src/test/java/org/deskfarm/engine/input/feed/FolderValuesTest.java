@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -94,7 +95,13 @@ class FolderValuesTest {
 
   @Test
   void aJobGetsThemByNameHoweverItsRowsAreStored() throws IOException {
-    byte[] text = ("policy,paid\n" + "P1,10\nP2,25\n".repeat(100_000)).getBytes(UTF_8);
+    byte[] text =
+        ("policy,paid\n"
+                + new Random(1)
+                    .ints(100_000, 0, 900_000)
+                    .mapToObj(paid -> "P" + paid + "," + paid / 7 + "\n")
+                    .collect(Collectors.joining()))
+            .getBytes(UTF_8);
     StoredFile stored = StoredFile.put(folder, text, 400_000).judged(text);
     Column line = Column.named("line");
     Column year = Column.named("year");

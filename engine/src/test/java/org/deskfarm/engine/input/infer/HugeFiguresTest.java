@@ -62,5 +62,8 @@ class HugeFiguresTest {
                     + "E,4.14e19\n"
                     + "Jumla,1.45738e21\n"))
         .containsExactly(7L);
+    String mostlySmall = "A,1.25\nB,7.50\nC,1e20\n".repeat(5) + "D,2.25\nE,3.75\n";
+    assertThat(OrdinaryTables.totalsIn("k,paid\n" + mostlySmall + "Jumla,5e20\n"))
+        .containsExactly(19L);
   }
 }

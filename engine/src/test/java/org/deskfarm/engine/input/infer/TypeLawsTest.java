@@ -70,10 +70,7 @@ class TypeLawsTest {
           verdictOfFiles(List.of(List.of(parts.stream().flatMap(List::stream).toList())));
       assertThat(verdictOfFiles(List.of(parts))).as("splits %s", parts).isEqualTo(whole);
       var files = cut(parts).stream().filter(file -> !file.isEmpty()).toList();
-      String unweighed = others.contains("12.5") ? "VARCHAR 2" : "VARCHAR 1";
-      assertThat(verdictOfFiles(files))
-          .as("files %s", parts)
-          .isEqualTo(files.stream().anyMatch(TypeLawsTest::isMostlyNumbers) ? unweighed : whole);
+      assertThat(verdictOfFiles(files)).as("files %s", parts).isEqualTo(whole);
     }
   }
 
@@ -94,29 +91,36 @@ class TypeLawsTest {
     }
   }
 
-  private static boolean isMostlyNumbers(List<List<String>> file) {
-    return file.stream()
-            .flatMap(List::stream)
-            .mapToInt(value -> value.isEmpty() ? 0 : Character.isDigit(value.charAt(0)) ? 1 : -1)
-            .sum()
-        > 0;
+  @Test
+  void aColumnIsInDoubtUnlessTextsOutnumberItsNumbersAndDates() throws IOException {
+    List<String> words = List.of("motor", "home", "P7", "12 High St", "Ärger");
+    List<String> markers =
+        List.of("NA", "n/a", "NULL", "Nil", "Unknown", "#N/A", "#DIV/0!", "?", "0000-00-00", "");
+    List<String> figures =
+        List.of("7", "12.5", "2024-05-07", "31/01/2024", "1,250", "9.5%", "EUR 900");
+    List<String> names = IntStream.range(1, 40).mapToObj("ab"::repeat).toList();
+    for (int round = 0; round < 500; round++) {
+      List<String> values = new ArrayList<>(round % 5 == 0 ? names : List.of());
+      Stream.generate(() -> any(words)).limit(random.nextInt(8)).forEach(values::add);
+      int texts = values.size();
+      int others = Math.max(1, texts + random.nextInt(-3, 4));
+      Stream.generate(() -> any(figures)).limit(others).forEach(values::add);
+      Stream.generate(() -> any(markers)).limit(random.nextInt(30)).forEach(values::add);
+      values.add("NA");
+      Collections.shuffle(values, random);
+      assertThat(verdictOfFiles(cut(values).stream().map(this::cut).toList()).equals("VARCHAR 0"))
+          .as("%s", values)
+          .isEqualTo(texts > others);
+    }
   }
 
   @Test
-  void aLargerFileOfTextOnlyAddsDoubtToFilesOfAmountsOrDates() throws IOException {
-    List<String> names = IntStream.range(1, 300).mapToObj("a"::repeat).toList();
-    for (int round = 0; round < 300; round++) {
-      List<String> values = someValues();
-      // A postcode is text.
-      values.removeIf(each -> !each.matches(".*\\d.*") || each.equals("01067"));
-      if (values.size() > 1 && random.nextBoolean()) {
-        values.add(any(BAD));
-      }
-      List<List<String>> file = List.of(values);
-      assertThat(verdictOfFiles(List.of(file, List.of(names))))
-          .as("%s", values)
-          .isEqualTo(verdictOfFiles(List.of(file, List.of(List.of("unknown")))));
-    }
+  void theTextsThatAnEarlierReleaseCountedMayHaveBeenMarkers() throws IOException {
+    NamedFile words = TypesTest.judged(text(List.of("7", "motor", "home")), HEADED);
+    NamedFile.Builder earlier = words.toBuilder();
+    earlier.getManifestBuilder().getSummaryBuilder().clearLeadsOmitMarkers();
+    assertThat(field(List.of(words)).doubt()).isEmpty();
+    assertThat(field(List.of(earlier.build())).doubt()).isPresent();
   }
 
   @Test
@@ -205,8 +209,9 @@ class TypeLawsTest {
       List<String> values = someValues();
       TableSchema.Field before = field(List.of(TypesTest.judged(text(values), HEADED)));
       String bad = any(BAD);
-      values.addAll(
-          random.nextInt(values.size() + 1), Collections.nCopies(random.nextInt(1, 60), bad));
+      // Codes that outnumber the rest make it a column of codes.
+      int copies = bad.equals("P7") ? 1 : random.nextInt(1, 60);
+      values.addAll(random.nextInt(values.size() + 1), Collections.nCopies(copies, bad));
       TableSchema.Field after = field(List.of(TypesTest.judged(text(values), HEADED)));
 
       assertThat(gravity(after)).as("%s", values).isGreaterThanOrEqualTo(gravity(before));

@@ -125,7 +125,9 @@ class TypesTest {
           Jan-24|NA|NA|Q1-24          => VARCHAR MATCHING
           Jan-2024|Dec-9999|Dec-9999  => VARCHAR MATCHING
           01/2024|30/2024|52/2024     => VARCHAR MATCHING
-          9.5%|P7|P8                  => VARCHAR MATCHING
+          9.5%|P7|P8                  => VARCHAR SURE
+          9.5%|10%|P7                 => VARCHAR MATCHING
+          00950|00080|1200|7          => VARCHAR MATCHING
           September 2024              => VARCHAR MATCHING
           13/2024|01/2024             => VARCHAR MATCHING
           ABC 900|Mayor 5|>5%|2024-01|001/02/2024 => VARCHAR SURE

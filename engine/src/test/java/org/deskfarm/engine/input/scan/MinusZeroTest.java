@@ -27,20 +27,23 @@ class MinusZeroTest {
     var change = Column.named("change");
     List<String> written =
         IntStream.range(0, 120_000)
-            .mapToObj(row -> row % 900 == 5 ? zero : row % 70 + ".25")
+            .mapToObj(row -> row % 900 == 5 ? zero : row * 7919L % 100_003 + ".25")
             .toList();
     byte[] text =
-        written.stream()
-            .map(value -> "P1," + value + "\n")
+        IntStream.range(0, written.size())
+            .mapToObj(row -> "P" + row * 7907L % 900_001 + "," + written.get(row) + "\n")
             .collect(Collectors.joining("", "policy,change\n", ""))
             .getBytes(UTF_8);
     List<Double> read = new ArrayList<>();
+    int tables = 0;
     for (Source split :
         StoredFile.put(folder, text, 400_000).judged(text).sources(RecordKind.CSV_ROWS, 1)) {
       try (RowReader rows = Inference.rows(split, Records.DEFAULTS)) {
         for (TableRows table; (table = rows.nextTable()) != null || rows.next(); ) {
           if (table == null) {
             read.add(rows.getDouble(change));
+          } else {
+            tables++;
           }
           while (table != null && table.next()) {
             read.add(table.getDouble(change));
@@ -48,6 +51,7 @@ class MinusZeroTest {
         }
       }
     }
+    assertThat(tables).isPositive();
     assertThat(read).isEqualTo(written.stream().map(Double::valueOf).toList());
   }
 }

@@ -179,8 +179,10 @@ final class RunningSum {
     // Even with a heavy tail, only one row in so many reaches the sum of so many others. A sum
     // that wanders about zero is met again and again.
     double rarity = growing ? Math.min((double) count * count - 3, 2.0 * count) : 1.0 / count;
-    // A huge term swallows the others, and then any sum is within its noise.
-    double resolved = count * usualTerm() / noise(size);
+    // One or two huge terms swallow the others, and then any sum of those is within the noise.
+    double peak = Math.max(Math.abs(last), Math.max(greatest, -least));
+    double resolved =
+        Math.abs(figure) > 2 * peak ? Double.POSITIVE_INFINITY : count * usualTerm() / noise(size);
     return resolved > 1 ? Math.max(0, log2(Math.min(outcomes * rarity, resolved))) : NO_MATCH;
   }
 
