@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The checks of one reader of a file whose plan was guessed. */
 final class FileChecks implements RowChecks {
-  final Findings found;
+  final JudgedHead found;
   final Header header;
   final TotalCheck totals;
   final RowFilter filter;
@@ -38,7 +38,7 @@ final class FileChecks implements RowChecks {
   /**
    * @param withheld the job's prefixes to skip that the file doesn't take
    */
-  FileChecks(Findings found, RowSplitter splitter, List<String> withheld) {
+  FileChecks(JudgedHead found, RowSplitter splitter, List<String> withheld) {
     this.found = found;
     this.splitter = splitter;
     header = found.header();

@@ -43,7 +43,7 @@ public final class Inference implements PlanMaker {
       throw RecordInput.blame(source.path(), first.line(), e);
     }
     var found =
-        new Findings(
+        new JudgedHead(
             source,
             options,
             first,

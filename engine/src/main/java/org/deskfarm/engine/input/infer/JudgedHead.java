@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param verdict null if nobody has judged the file as it is read here
  * @param settled its put has checked the header, for any reader
  */
-record Findings(
+record JudgedHead(
     Source source,
     TextOptions options,
     FirstRows first,
