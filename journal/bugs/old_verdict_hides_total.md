@@ -1,4 +1,4 @@
-# A large job went by the totals that 0.4.0 found (one narrow case is still open)
+# A large job went by the totals that 0.4.0 found 
 
 **Found by** a model, as reviewer. A fixer showed it with the real 0.4.0: after an upgrade, a job on 10,002 files counted a control total in one of them, night after night.
 
@@ -20,9 +20,9 @@
 | The coordinator joins the maps' sums at the commit | A million splits' sums in the log, and every map parses every column |
 | The job waits `--after` the survey | It would take its input hours after its submit |
 
-**Still open; the fix failed here.** A split reports only its largest and its last figure. So in a file of over 4 GB, a subtotal is missed if it is neither, has no label that a split knows, and has terms in an earlier split.
+**That fix failed here.** A split reports only its largest and its last figure. So in a file of over 4 GB, a subtotal is missed if it is neither, has no label that a split knows, and has terms in an earlier split.
 That takes a record larger than the sum, as in a ledger that stays near zero. Testing every row needs the earlier splits' sums first, which is a second reading of all files.
-`SpanningTotalsTest.norIsASubtotalThatIsSmallerThanARecord` shows it, and is expected to fail.
+So 0.6.0 deleted `SpanningTotals`, and streams every such file through the client once (`SurveyJobTest`). That is one PC's speed, for files of over 4 GB that nobody has described since 0.4.0.
 
 **Tests.** `OldVerdictsIT`; `SpanningTotalsTest` compares the splits with a put on seven kinds of amounts. With the real 0.4.0, two files of 4.05 GB were stored: after the upgrade the one with a control total was refused and the sound one was read, for a reader and for the owner.
 

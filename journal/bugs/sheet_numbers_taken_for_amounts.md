@@ -1,6 +1,6 @@
 # Codes are in doubt because some look like amounts or weeks
 
-**Open: there was no time.** Found by a model, as tester of the fix that caused it. Release 0.4.0 answers rightly.
+**Settled in 0.6.0** by [weighing](../text-against-numbers.md): the codes are sound, and the claim numbers stay in doubt. The rest is as it stood before. Found by a model, as tester of the fix that caused it. Release 0.4.0 answers rightly.
 
 **How it showed.** One `CAD1.01` among 180 codes like `GEN1.01` made `min`, `max` and `sql --output` refuse the column. So did the claim numbers `1/2025` to `90/2025`. The refusal names its cure, `--types`.
 

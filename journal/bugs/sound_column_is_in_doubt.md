@@ -12,4 +12,4 @@
 
 **What was mended.** The refusal of the dates named only `--null`, and `--types` for text. It now names `--date-format` too: `TwoReadingsTest.theDoubtOfAFarOpenEndNamesItsCure`.
 
-**Test.** `TwoReadingsTest.soundColumnsAreNotInDoubt`, a known bug.
+**In 0.6.0** [texts that outnumber the numbers](../text-against-numbers.md) lift the doubt, which cures the labels. House numbers rightly stay unsortable. That a query can't even store them is still a known bug, in `QueryTablesTest`.
