@@ -1,6 +1,7 @@
 package org.deskfarm.sql.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
@@ -17,6 +18,8 @@ import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.ValueTrait;
 import org.deskfarm.query.QueryExplanation;
 import org.deskfarm.query.SqlTypes;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,6 +126,24 @@ class QueryTablesTest {
     assertThatThrownBy(() -> DoubtfulColumns.refuseStoring(plan("FROM '/t'")))
         .hasMessageContaining("--date-format");
     DoubtfulColumns.refuseStoring(plan("SELECT code, concat(v) FROM '/t'"));
+  }
+
+  @Test
+  @KnownBug(
+      slug = "sound_column_is_in_doubt",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "Without `--types`, house numbers with a `12a` and dates with a `3000/01/01` can't be"
+              + " stored by a query, as they could in 0.4.0.",
+      failsWith = "column v of /t")
+  void aDoubtfulColumnThatIsOnlyCopiedCanBeStored() {
+    columns
+        .addColumnsBuilder()
+        .setName("v")
+        .setType(ColumnType.VARCHAR)
+        .setTraits((1 << ValueTrait.PLAIN_WHOLE_VALUE) | (1 << ValueTrait.CODED_VALUE));
+    assertThatCode(() -> DoubtfulColumns.refuseStoring(plan("FROM '/t'")))
+        .doesNotThrowAnyException();
   }
 
   @Test

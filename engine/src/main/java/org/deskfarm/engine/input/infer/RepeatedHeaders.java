@@ -163,8 +163,7 @@ final class RepeatedHeaders {
     return FIGURE.matcher(value).lookingAt();
   }
 
-  /** Of the letters and digits of ASCII, in either case. */
-  /** Of its letters and digits, unless they are more than so many. */
+  /** Of its letters and digits of ASCII, in either case, unless they are more than so many. */
   private static int hash(Text text, int most) {
     int hash = 0;
     for (int i = 0, left = most; i < text.length(); i++) {
