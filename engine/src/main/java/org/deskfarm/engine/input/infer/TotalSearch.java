@@ -99,7 +99,7 @@ final class TotalSearch implements TotalFinder.RowTexts {
       for (int place : places) {
         fillBlock(rows, place, from, count);
       }
-      if (adder != null || !finder.addIfPlain(block, count)) {
+      if (!finder.addIfPlain(block, count)) {
         addOneByOne(rows, places, from, count);
       }
     }
