@@ -60,5 +60,10 @@
       <groupId>org.deskfarm</groupId>
       <artifactId>deskfarm-testing</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

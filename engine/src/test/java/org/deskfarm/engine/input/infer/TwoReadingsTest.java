@@ -10,8 +10,6 @@ import org.deskfarm.engine.input.scan.Records;
 import org.deskfarm.format.schema.Doubt;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.TextOptions;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** Ordinary files that have the form of others which would be misread. */
