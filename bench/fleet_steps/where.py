@@ -83,7 +83,7 @@ def column(options: Namespace, run: Run) -> dict[str, str]:
         cells[f"{name}: cores, %"] = percents(used)
     for phase in run["explained"].get("phases", []):
         name, spent = phase["name"], dict(phase["shares"])
-        waits = phase.get("waiting_for") or spent.pop("waiting_for", {})
+        waits = spent.pop("waiting_for")
         marks = (phase[f"{mark}_seconds"] for mark in ("half", "ninety", "last"))
         cells[f"{name}: half of the PCs, 90%, the last"] = table.figures(marks)
         cells[f"{name}: slots, %"] = percents(spent)
