@@ -39,3 +39,9 @@ No bed had a long tail. Each asked for a different cure:
 - **The Office waited,** for a leader that spent 0.8 ms on each map and for too few depots. So the coordination had to change.
 - **The Fleet was busy,** mostly moving bytes. So each machine must do less.
 - **Load queued for its disks** in the maps, and left them idle in the reduces.
+
+## After leases, and stores that don't ask the leader
+
+**The question for 200 machines.** With stand-ins on one machine the leader's cost for each map has fallen. But stand-ins move no bytes, and one machine can't hold 4,000 real peers.
+So: how much of the Office's time was really the leader's, and what stands behind it? And why did three of 4,000 peers halt on an internal error, which no smaller bed has shown?
+The Fleet can't answer either, since its cores are already full.
