@@ -34,6 +34,11 @@ final class LengthClasses {
 
   private static final double WASTED_DRIFT = 0.5;
 
+  /**
+   * A fitting takes as long as packing thousands of codes, so it must save a block these bits too.
+   */
+  private static final double WORTH_FITTING = 48;
+
   // What the last call of choose found best.
   int classBits;
   long classes;
@@ -67,8 +72,9 @@ final class LengthClasses {
   double choose(long[] codes, int count, int sample, int width) {
     int sampled = countLengths(codes, count, Math.max(1, count / sample));
     double needed = (double) neededBits(width) / sampled;
-    boolean alike = Math.abs(needed - fittedNeeded) < NEEDED_DRIFT;
-    if (!alike || spellOut(width) > (needed + fittedWasted + WASTED_DRIFT) * sampled) {
+    double slack = WORTH_FITTING / count;
+    boolean alike = Math.abs(needed - fittedNeeded) < NEEDED_DRIFT + slack;
+    if (!alike || spellOut(width) > (needed + fittedWasted + WASTED_DRIFT + slack) * sampled) {
       // Classes that were fitted to a sample would suit its accidents.
       sampled = countLengths(codes, count, 1);
       needed = (double) neededBits(width) / sampled;

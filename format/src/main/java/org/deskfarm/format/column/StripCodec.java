@@ -27,6 +27,9 @@ public final class StripCodec {
   /** Classes take longer to write and read, so they must save a code this many bits. */
   private static final double LEAST_SAVING = 0.25;
 
+  /** With fewer values, the classes' own bytes and their fitting outweigh what they save. */
+  private static final int FEWEST_BY_CLASS = 16;
+
   /** The transform is chosen on a sample of this size, and kept for this many values. */
   private static final int SAMPLE = 256;
 
@@ -129,7 +132,7 @@ public final class StripCodec {
   private double pack(int transform, long[] values, int count, boolean tryLengths) {
     int width = coded.apply(transform, values, count);
     double byClass =
-        tryLengths && width > 1 && width <= Bits.WIDEST
+        tryLengths && count >= FEWEST_BY_CLASS && width > 1 && width <= Bits.WIDEST
             ? lengths.choose(coded.codes, count, SAMPLE, width) + LEAST_SAVING
             : width;
     packing = byClass < width ? BY_CLASS + lengths.classBits : width;
