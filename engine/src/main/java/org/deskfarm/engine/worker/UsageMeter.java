@@ -9,14 +9,19 @@ import org.deskfarm.format.wire.TaskUsage;
 
 /** Shares what a worker and its programs use equally among the tasks that run in it. */
 final class UsageMeter {
+  /** The system counts no finer. */
+  private static final long TICK_NANOS = 10_000_000;
+
   private final Map<Long, TaskUsage.Builder> untold = new HashMap<>();
   private List<ProcessHandle> programs = List.of();
 
   /** The first task waits for the worker to start, and so pays for that. */
   private long sharedMicros = -1;
 
+  private long sharedNanos;
+
   synchronized void start(long attempt) {
-    if (sharedMicros >= 0) {
+    if (sharedMicros >= 0 && System.nanoTime() - sharedNanos > TICK_NANOS) {
       shareCpu();
     }
     untold.put(attempt, TaskUsage.newBuilder());
@@ -57,6 +62,7 @@ final class UsageMeter {
     long total = Platform.CURRENT.cpuMicros(programs);
     long more = Math.max(0, total - Math.max(0, sharedMicros));
     sharedMicros = total;
+    sharedNanos = System.nanoTime();
     untold.values().forEach(each -> each.setCpuMicros(each.getCpuMicros() + more / untold.size()));
   }
 }

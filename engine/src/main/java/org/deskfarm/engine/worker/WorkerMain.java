@@ -79,6 +79,7 @@ public final class WorkerMain {
           WorkerChannel _ = accepted.get()) {
         var worker = new WorkerMain(link, 0);
         worker.report();
+        var _ = new MemoryTest(2L * MemoryTest.BLOCK_BYTES).run();
         worker.heapCap.tidy();
         worker.outsideHeap.check();
       }

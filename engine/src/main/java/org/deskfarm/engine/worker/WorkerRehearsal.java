@@ -7,12 +7,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.deskfarm.api.Batch;
+import org.deskfarm.api.BatchJob;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.CsvJob;
 import org.deskfarm.api.DateField;
 import org.deskfarm.api.DoubleField;
 import org.deskfarm.api.Emitter;
+import org.deskfarm.api.Group;
 import org.deskfarm.api.LongField;
+import org.deskfarm.api.Output;
 import org.deskfarm.api.Row;
 import org.deskfarm.api.TextField;
 import org.deskfarm.engine.isolation.TaskJvm;
@@ -61,7 +65,8 @@ public final class WorkerRehearsal {
   }
 
   /**
-   * Runs a job on lines from a jar, a job on rows, a query and a Streaming job, over a CSV file.
+   * Runs a job on lines from a jar, one on rows, one on batches, a query and a Streaming job, over
+   * a CSV file.
    */
   public static void run(Path jar, String className, Path table)
       throws IOException, InvalidJobException {
@@ -74,6 +79,7 @@ public final class WorkerRehearsal {
       rehearsal.runJob(program.clone().setJava(JavaProgram.newBuilder().setClassName(className)));
       var rows = LocalJob.of(EachType.class).input(table).reducers(REDUCERS);
       var _ = rows.run();
+      var _ = LocalJob.of(OnlyNumbers.class).input(table).reducers(1).run();
       rehearsal.runJob(program.clone().setRecords(RecordKind.CSV_ROWS).setStage(stage()));
       // A mapper that every PC has, and no reducer.
       String mapper = Path.of(System.getProperty("java.home"), "bin", "java").toString();
@@ -130,6 +136,27 @@ public final class WorkerRehearsal {
       throw new IllegalStateException(result.getFailure().getMessage() + "\n" + result.getLog());
     }
     return result.getOutput();
+  }
+
+  /** The same by column, and into output that is stored without being spelled. */
+  public static final class OnlyNumbers extends BatchJob {
+    private final LongField number = groupBy().longField();
+    private final DateField date = value().dateField();
+
+    @Override
+    public void map(Batch rows, Emitter out) {
+      out.records(rows.size())
+          .set(number, rows.getLongs(Column.named("number")))
+          .setEpochDays(date, rows.getEpochDays(Column.named("date")))
+          .emit();
+    }
+
+    @Override
+    public void reduce(Group group, Output out) {
+      while (group.next()) {
+        out.append(group.get(number)).comma().append(group.epochDay(date)).endLine();
+      }
+    }
   }
 
   /** Reads, shuffles and writes a value of each type. Public only because jobs must be. */

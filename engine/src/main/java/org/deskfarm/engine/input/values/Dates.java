@@ -59,6 +59,15 @@ public final class Dates {
   private static final int SHORTEST = "1/1/24".length();
   private static final int LONGEST = 64;
 
+  // What the given pattern may be like.
+  private static final Pattern ALL_DIGITS = Pattern.compile("[yuMd]+(\\W[Hhk].*)?");
+  private static final Pattern FIRST_SEPARATOR = Pattern.compile("(?:dd?|MM?|[yu]+)([-/. ])");
+  private static final Pattern WORDS = Pattern.compile(".*(MMM|[LEe']|[^\\p{ASCII}]).*");
+  private static final Pattern CLOCK_AT_END = Pattern.compile("(,? +|'T'|:)[Hhk]+:[^yuMd]*$");
+  private static final Pattern DAY_MONTH_AND_YEAR = Pattern.compile("[yuMd\\W]*");
+  private static final Pattern QUOTED = Pattern.compile("'[^']*'");
+  private static final Pattern HOURS_OR_COUNTS = Pattern.compile(".*[HhkKDw].*");
+
   /** Built only if a file has a date that isn't plain. */
   private static final class Spellings {
     static final List<DatePattern> CERTAIN =
@@ -126,13 +135,13 @@ public final class Dates {
   public Dates(TextOptions options) {
     pattern = options.getDateFormat();
     firstYear = options.getFirstYear();
-    allDigits = pattern.matches("[yuMd]+(\\W[Hhk].*)?");
-    Matcher start = Pattern.compile("(?:dd?|MM?|[yu]+)([-/. ])").matcher(pattern);
+    allDigits = ALL_DIGITS.matcher(pattern).matches();
+    Matcher start = FIRST_SEPARATOR.matcher(pattern);
     separator = start.lookingAt() ? (byte) start.group(1).charAt(0) : 0;
-    hasWords = pattern.matches(".*(MMM|[LEe']|[^\\p{ASCII}]).*");
-    String date = pattern.replaceFirst("(,? +|'T'|:)[Hhk]+:[^yuMd]*$", "");
-    dayMonthAndYear = date.matches("[yuMd\\W]*");
-    readWhole = date.replaceAll("'[^']*'", "").matches(".*[HhkKDw].*");
+    hasWords = WORDS.matcher(pattern).matches();
+    String date = CLOCK_AT_END.matcher(pattern).replaceFirst("");
+    dayMonthAndYear = DAY_MONTH_AND_YEAR.matcher(date).matches();
+    readWhole = HOURS_OR_COUNTS.matcher(QUOTED.matcher(date).replaceAll("")).matches();
     given = pattern.isEmpty() ? null : new DatePattern(pattern);
     plainIsIso = given == null || !pattern.matches("[^dM]*[yu].*d.*M.*");
   }
