@@ -53,9 +53,13 @@ final class SealedText extends BulkInputStream implements TableSource {
       return turn;
     }
 
+    boolean isAwaited() {
+      return read.getCount() > 0;
+    }
+
     void offer(Chunk stored, byte[] key, ByteSource sealed) throws IOException {
       ObjectRef object = stored.getObject();
-      if (read.getCount() > 0) {
+      if (isAwaited()) {
         offer(
             stored,
             SectionReader.ofObject(object.getId(), key, Cut.BODY_SECTION, sealed, object.getSize())

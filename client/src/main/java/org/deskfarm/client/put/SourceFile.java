@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -126,11 +125,8 @@ public interface SourceFile {
 
     @Override
     public void requireSum(long sum) throws IOException {
-      try (var again = new SummedStream(open())) {
-        again.transferTo(OutputStream.nullOutputStream());
-        if (again.sum() != sum) {
-          throw changed();
-        }
+      if (SummedStream.sumOf(path, size) != sum) {
+        throw changed();
       }
     }
 

@@ -405,10 +405,16 @@ public final class Upload {
     ByteString digest = Lease.digest(cut);
     try (turn) {
       Chunk chunk = SEALERS.run(() -> cut.seal(lease.newObjectId(), lease.key(), buffer));
-      cut.release();
-      turn.offer(chunk, lease.key(), ByteSource.of(buffer.bytes()));
-      // Sealed, it is far smaller, so the next chunks can be sealed while this one waits for disks.
-      cost.accept(buffer.capacity());
+      if (cut.hasTables() || !turn.isAwaited()) {
+        cut.release();
+        turn.offer(chunk, lease.key(), ByteSource.of(buffer.bytes()));
+        // Sealed, it is far smaller, so the next chunks can be sealed while this one waits for
+        // disks.
+        cost.accept(buffer.capacity());
+      } else {
+        // The judge would only unpack this very text again.
+        turn.offer(chunk, new ByteArrayInputStream(cut.bytes(), 0, length));
+      }
       IndexSections index = judge == null ? null : judge.takeIndex(cut);
       if (index != null) {
         // The judge may still be reading its sections, which stay as they are.
@@ -419,6 +425,7 @@ public final class Upload {
           buffer,
           List.of(place.toBuilder().setChunk(chunk).setDigest(digest).build()));
     }
+    cut.release();
     if (length >= POOLED_BYTES) {
       buffer.clear();
       spare.objects.add(buffer);

@@ -19,6 +19,7 @@ final class Body {
   private final int length;
   private final ObjectWriter out;
   private int at;
+  private boolean hasTables;
 
   Body(byte[] bytes, int length, ObjectWriter out) {
     this.bytes = bytes;
@@ -26,7 +27,8 @@ final class Body {
     this.out = out;
   }
 
-  void write(boolean startsFile) throws IOException {
+  /** Returns whether any of it became a table. */
+  boolean write(boolean startsFile) throws IOException {
     if (startsFile) {
       // Readers look here for the file's kind and its header.
       writeLines();
@@ -37,18 +39,18 @@ final class Body {
       }
     }
     out.write(bytes, at, length - at);
+    return hasTables;
   }
 
   private void writeTables(TableWriter tables) throws IOException {
-    boolean proven = false;
     for (int misses = 0; misses < MOST_MISSES && length - at >= SMALLEST_TABLE; ) {
       int taken = tables.encode(bytes, at, Math.min(Table.MOST_TEXT_BYTES, length - at));
       // Rows that repeat each other can suit zstd better, so it has a try at the first table.
       if (taken > 0
-          && tables.size() < (proven ? taken : ObjectWriter.compressedSize(bytes, at, taken))) {
+          && tables.size() < (hasTables ? taken : ObjectWriter.compressedSize(bytes, at, taken))) {
         out.writeTable(tables.bytes(), tables.size(), taken);
         at += taken;
-        proven = true;
+        hasTables = true;
         misses = 0;
       } else {
         writeLines();

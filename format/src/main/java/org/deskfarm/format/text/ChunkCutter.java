@@ -227,11 +227,17 @@ public final class ChunkCutter extends OutputStream {
     int firstLine = scanner.seek(LINES, buffer, start, limit);
     int firstRow = scanner.seek(CSV_ROWS, buffer, firstLine, limit);
     int nearLimit = Math.max(firstRow, limit - ROW_SEARCH_BYTES);
-    scanner.advance(buffer, firstRow, nearLimit);
+    CRC32C checksum = start == 0 ? buffered : new CRC32C();
+    checksum.update(buffer, start, firstRow - start);
+    // A block at a time, so that memory is read only once.
+    for (int at = firstRow; at < nearLimit; at += READ_BYTES) {
+      int count = Math.min(READ_BYTES, nearLimit - at);
+      checksum.update(buffer, at, count);
+      scanner.advance(buffer, at, at + count);
+    }
     int end = last ? limit : lastRowStart(start, nearLimit, limit);
     scanner.advance(buffer, nearLimit, end);
-    CRC32C checksum = start == 0 ? buffered : new CRC32C();
-    checksum.update(buffer, start, end - start);
+    checksum.update(buffer, nearLimit, end - nearLimit);
     return chunk
         .setLength(end - start)
         .setChecksum((int) checksum.getValue())

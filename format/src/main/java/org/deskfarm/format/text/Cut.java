@@ -31,6 +31,7 @@ public final class Cut {
   private final byte[] bytes;
   private final Runnable recycle;
   private boolean released;
+  private boolean hasTables;
   boolean endsFile;
 
   Cut(Chunk chunk, byte[] head, int headChecksum, byte[] bytes, Runnable recycle) {
@@ -87,7 +88,12 @@ public final class Cut {
     return verified(write(id, key, out), key, ByteSource.of(out.bytes()));
   }
 
-  /** The same, to a new file. */
+  /** Once it is sealed: whether any of its rows are stored by column. */
+  public boolean hasTables() {
+    return hasTables;
+  }
+
+  /** As the other {@code seal}, to a new file. */
   public Chunk seal(long id, byte[] key, Path file) throws IOException {
     try (var out = FileChannel.open(file, CREATE_NEW, READ, WRITE)) {
       return verified(write(id, key, out), key, ByteSource.of(out));
@@ -98,7 +104,7 @@ public final class Cut {
     var writer = new ObjectWriter(id, key, out);
     writer.write(head, 0, head.length);
     writer.endSection();
-    new Body(bytes(), chunk.getLength(), writer).write(chunk.getOffset() == 0);
+    hasTables = new Body(bytes(), chunk.getLength(), writer).write(chunk.getOffset() == 0);
     writer.endSection();
     return writer.finish();
   }
