@@ -158,7 +158,7 @@ The first to finish wins. A range of over twice the mean size and over 1.5 GB ha
 ### Sharing
 
 A free slot goes to the job with the highest `--priority`, and among equals to the one with the fewest attempts running.
-A job with less than its share takes slots and [memory](../docs/owners.md#allowances) from others' youngest attempts, so a small job starts within seconds. A slot has about 0.6 s of short tasks queued, and a small job goes ahead of those. In a full office it runs on the PCs that hold its input, and keeps off those that pass on a large job's map outputs. While one job can fill the office, those of lower priority share a sixteenth of the slots.
+A job with less than its share takes slots and [memory](../docs/owners.md#allowances) from others' youngest attempts, so a small job starts within seconds. A slot has [some seconds of maps leased](leases.md), and a small job goes ahead of those. In a full office it runs on the PCs that hold its input, and keeps off those that pass on a large job's map outputs. While one job can fill the office, those of lower priority share a sixteenth of the slots.
 
 1,000 jobs may run or wait at once. Large ones start by priority and age as the seats' memory allows, and the others say that they wait.
 

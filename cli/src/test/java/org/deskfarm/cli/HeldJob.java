@@ -33,6 +33,7 @@ final class HeldJob implements AutoCloseable {
       task="$2-$mapreduce_task_partition"
       echo "$task ${mapreduce_task_attempt_id##*_} $PWD" >>"$1/started"
       while [ -e "$1/$task" ]; do sleep 0.2; done
+      while [ -e "$1/most" ] && [ $(wc -l <"$1/started") -gt "$(cat "$1/most")" ]; do sleep 0.2; done
       [ "$2" = reduce ] && exec cut -f2
       exec awk -v seed=$$ 'BEGIN { srand(seed) } { print int(rand() * 1e9) "\\t" $0 }'
       """;
@@ -45,10 +46,16 @@ final class HeldJob implements AutoCloseable {
   private final Farm farm;
   private final Path desk;
   private final Cluster cluster;
+  private final int maps;
   private long id;
 
   /** Puts the input, and waits until it has all its copies and parity. */
   HeldJob(Farm farm, Path folder) throws Exception {
+    this(farm, folder, MAPS);
+  }
+
+  HeldJob(Farm farm, Path folder, int maps) throws Exception {
+    this.maps = maps;
     this.farm = farm;
     desk = Files.createDirectories(folder.resolve("desk"));
     cluster = farm.connect();
@@ -68,6 +75,15 @@ final class HeldJob implements AutoCloseable {
     Files.delete(desk.resolve(task));
   }
 
+  /** Holds up all attempts once so many have started. */
+  void holdAfter(int starts) throws IOException {
+    Files.writeString(desk.resolve("most"), Integer.toString(starts));
+  }
+
+  void releaseTheRest() throws IOException {
+    Files.delete(desk.resolve("most"));
+  }
+
   /** Holds up the reducers from this one on. */
   void holdReducers(int first) throws IOException {
     for (int reducer = first; reducer < REDUCERS; reducer++) {
@@ -85,7 +101,7 @@ final class HeldJob implements AutoCloseable {
             "--reducer=" + task + "reduce",
             "--input=/input",
             "--output=/output",
-            "--maps=" + MAPS,
+            "--maps=" + maps,
             "--reducers=" + REDUCERS,
             "--detach");
     String printed = farm.ok(Stream.concat(command, Stream.of(options)).toArray()).out();

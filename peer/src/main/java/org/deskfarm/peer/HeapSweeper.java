@@ -16,7 +16,10 @@ final class HeapSweeper {
   /** Beyond this it grows by a half, since a large catalogue would not fit twice. */
   private static final long DOUBLED_BYTES = 96 << 20;
 
-  private static final long QUIET_BYTES = 1 << 20;
+  /** A leader's pauses are long, and the whole office waits for them. */
+private static final int RESTS_PER_PAUSE = 50;
+
+private static final long QUIET_BYTES = 1 << 20;
   private static final int PERIODS_UNTIL_REST = 6;
 
   private HeapSweeper() {}
@@ -33,14 +36,17 @@ final class HeapSweeper {
     long survivedBytes = 0;
     long earlierBytes = 0;
     long quietPeriods = 0;
+long restsUntil = System.nanoTime();
     while (true) {
       LockSupport.parkNanos(PERIOD.toNanos());
       Buffers.SHARED.trim();
       long bytes = usedBytes();
       quietPeriods = Math.abs(bytes - earlierBytes) < QUIET_BYTES ? quietPeriods + 1 : 0;
       long growth = Math.max(Math.min(survivedBytes, DOUBLED_BYTES), survivedBytes / 2);
-      if (bytes > survivedBytes + growth + SLACK_BYTES || quietPeriods == PERIODS_UNTIL_REST) {
-        System.gc();
+      long began = System.nanoTime();
+boolean grown = bytes > survivedBytes + growth + SLACK_BYTES && began - restsUntil >= 0;
+if (grown || quietPeriods == PERIODS_UNTIL_REST) { System.gc();
+restsUntil = began + RESTS_PER_PAUSE * (System.nanoTime() - began);
         survivedBytes = usedBytes();
       }
       earlierBytes = usedBytes();

@@ -90,7 +90,7 @@ public final class CoordinatorLoad {
     measure(
         "the job begins",
         () -> {
-          job.set(operator.submit("/claims", 0, COMPANY_REDUCERS));
+          job.set(operator.submit("/claims", "/output", 0, COMPANY_REDUCERS));
           follow(job.get());
         });
     measure("it runs", () -> follow(job.get()));
@@ -118,7 +118,7 @@ public final class CoordinatorLoad {
     measure("resume", () -> pause(false));
     measure(
         Operator.CHUNKS_PER_PUT + " maps",
-        () -> operator.runJob("/claims/0", Operator.CHUNKS_PER_PUT, REDUCERS));
+        () -> operator.runJob("/claims/0", "/output", Operator.CHUNKS_PER_PUT, REDUCERS));
     measure(most + " leave", () -> Bed.spread(most, MINUTE, crowd::crash));
     IntStream.range(0, most).forEach(peer -> crowd.tell(new Note(Note.Kind.LOSE_AN_OBJECT, peer)));
     measure(most + " rejoin", () -> bed.arrive(most, MINUTE));

@@ -3,6 +3,8 @@ package org.deskfarm.lab.crowd;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -16,17 +18,21 @@ public final class JobLoad {
   private enum Fate {
     CALM,
     KILLED,
-    FROZEN
+    FROZEN,
+    /** Small jobs come, all at once. */
+    CROWDED
   }
 
   /** As in 800 GB of the risk job. */
   private static final double MAPS_PER_RANGE = 22.5;
 
-  /** The leader is lost when this part of the maps is stored. */
+  /** The leader meets its fate when this part of the maps is stored. */
   private static final double FATEFUL_SHARE = 0.3;
 
   private static final Duration ARRIVAL_PER_PEER = Duration.ofMillis(3);
   private static final Duration REST = Duration.ofSeconds(5);
+
+  private static final int SMALL_JOBS = 10;
 
   private final Bed bed;
   private final int maps;
@@ -78,16 +84,21 @@ public final class JobLoad {
     var _ = bed.crowd.tallies.take();
     meter.sample();
     meter.ledFrom(0, leader);
-    var job =
-        new FutureTask<>(() -> bed.operator.runJob("/claims", maps, (int) (maps / MAPS_PER_RANGE)));
-    Thread.ofPlatform().daemon().start(job);
+    var job = start("/claims", "/output", maps, (int) (maps / MAPS_PER_RANGE));
+    List<FutureTask<Double>> small = new ArrayList<>();
     int lostAt = 0;
     while (!job.isDone()) {
       Thread.sleep(JobMeter.SAMPLE_MILLIS);
       meter.sample();
-      if (fate != Fate.CALM
-          && lostAt == 0
-          && bed.crowd.tallies.get(Tallies.MAPS) >= FATEFUL_SHARE * maps) {
+      boolean due =
+          lostAt == 0
+              && small.isEmpty()
+              && bed.crowd.tallies.get(Tallies.MAPS) >= FATEFUL_SHARE * maps;
+      if (due && fate == Fate.CROWDED) {
+        for (int number = 0; number < SMALL_JOBS; number++) {
+          small.add(start(SeededHistory.SMALL_INPUT, "/small-output-" + number, 0, 0));
+        }
+      } else if (due && fate != Fate.CALM) {
         lostAt = meter.latest();
         if (fate == Fate.KILLED) {
           bed.hosts.kill(leader);
@@ -103,6 +114,16 @@ public final class JobLoad {
     }
     System.out.println(meter.row(fate.name().toLowerCase(Locale.ROOT) + " " + leader, maps));
     System.out.println("  " + counts);
+    List<Double> seconds = new ArrayList<>();
+    for (FutureTask<Double> each : small) {
+      seconds.add(each.get());
+    }
+    if (!seconds.isEmpty()) {
+      Collections.sort(seconds);
+      System.out.printf(
+          "  %d jobs of 200 MB beside it: median %.1f s, worst %.1f s%n",
+          seconds.size(), seconds.get(seconds.size() / 2), seconds.getLast());
+    }
     if (lostAt > 0) {
       bed.hosts.kill(leader);
       bed.hosts.start(leader);
@@ -111,5 +132,18 @@ public final class JobLoad {
       Thread.sleep(ARRIVAL_PER_PEER.multipliedBy(bed.crowd.size));
     }
     Thread.sleep(REST);
+  }
+
+  /** Gives the seconds until the commit. */
+  private FutureTask<Double> start(String input, String output, int maps, int reducers) {
+    var job =
+        new FutureTask<>(
+            () -> {
+              long began = System.nanoTime();
+              var _ = bed.operator.runJob(input, output, maps, reducers);
+              return (System.nanoTime() - began) / 1e9;
+            });
+    Thread.ofPlatform().daemon().start(job);
+    return job;
   }
 }

@@ -105,7 +105,7 @@ final class Operator {
         List<Integer> holders = placement.getTargetsList().stream().map(StandIn::numberOf).toList();
         ungrouped.add(new Grouping.Waiting(object.getId(), object.getSize(), holders));
         add.addChunksBuilder()
-            .addAllCopies(StandIn.write(object, placement, crowd::tell))
+            .addAllCopies(StandIn.write(object, placement.getTargetsList(), crowd::tell))
             .getChunkBuilder()
             .setObject(object)
             .setOffset(number * DEFAULT_CHUNK_SIZE)
@@ -136,11 +136,12 @@ final class Operator {
   }
 
   /** With 0 maps, the scheduler sizes them. */
-  long submit(String input, int maps, int reducers) throws IOException, InterruptedException {
+  long submit(String input, String output, int maps, int reducers)
+      throws IOException, InterruptedException {
     var submit =
         SubmitJob.newBuilder()
             .addInputs(input)
-            .setOutput("/output")
+            .setOutput(output)
             .setReplace(true)
             .setMaps(maps)
             .setReducers(reducers)
@@ -149,8 +150,9 @@ final class Operator {
   }
 
   /** Returns once it has committed. */
-  JobStatus runJob(String input, int maps, int reducers) throws IOException, InterruptedException {
-    JobStatus status = follow(submit(input, maps, reducers), Bed.PATIENCE);
+  JobStatus runJob(String input, String output, int maps, int reducers)
+      throws IOException, InterruptedException {
+    JobStatus status = follow(submit(input, output, maps, reducers), Bed.PATIENCE);
     if (status.getState() != JobState.COMMITTED) {
       throw new IOException("the job did not end in " + Bed.PATIENCE.toSeconds() + " s: " + status);
     }

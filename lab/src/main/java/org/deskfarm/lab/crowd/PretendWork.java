@@ -8,15 +8,17 @@ import org.deskfarm.core.node.OutputPlace;
 import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.core.quorum.client.Caller;
 import org.deskfarm.core.transfer.FetchPlanner;
+import org.deskfarm.core.transfer.PeerChooser;
+import org.deskfarm.core.transfer.WritePlan;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Edition;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.ListedRun;
 import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.ObjectRef;
-import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StartAttempt;
@@ -37,12 +39,14 @@ final class PretendWork extends ModelTasks<PretendWork.Cursor> {
   private final StandIn self;
   private final Loop loop;
   private final Caller caller;
+  private final PeerChooser chooser;
 
-  PretendWork(StandIn self, Loop loop, Caller caller) {
+  PretendWork(StandIn self, Loop loop, Caller caller, PeerChooser chooser) {
     super(loop);
     this.self = self;
     this.loop = loop;
     this.caller = caller;
+    this.chooser = chooser;
   }
 
   @Override
@@ -113,22 +117,26 @@ final class PretendWork extends ModelTasks<PretendWork.Cursor> {
         return;
       }
       OutputPlace next = objects.get(done.getStoredCount());
-      Place.Builder place = next.place().toBuilder().setCount(1).setSize(OUTPUT_BYTES);
-      if (!next.crosses()) {
-        place.addHolders(self.info.getContact().getName());
-      }
-      ask(
-          Request.newBuilder().setStore(StoreRequest.newBuilder().setPlace(place)),
-          reply -> {
+      List<String> holders = next.crosses() ? List.of() : List.of(self.info.getContact().getName());
+      Consumer<List<Contact>> write =
+          targets -> {
             StoredObject.Builder stored = done.addStoredBuilder().setObject(next.object());
             if (!next.crosses()) {
               stored.addCopies(self.write(next.object()));
             }
-            stored.addAllCopies(
-                StandIn.write(
-                    next.object(), reply.getStore().getPlacements().getPlacements(0), Room::tell));
+            stored.addAllCopies(StandIn.write(next.object(), targets, Room::tell));
             store(objects);
-          },
+          };
+      List<Contact> depots =
+          new WritePlan(chooser, next.object(), next.place(), List.of()).known(holders);
+      if (depots != null) {
+        write.accept(depots);
+        return;
+      }
+      var place = next.place().toBuilder().setCount(1).setSize(OUTPUT_BYTES).addAllHolders(holders);
+      ask(
+          Request.newBuilder().setStore(StoreRequest.newBuilder().setPlace(place)),
+          reply -> write.accept(reply.getStore().getPlacements().getPlacements(0).getTargetsList()),
           () -> store(objects));
     }
 

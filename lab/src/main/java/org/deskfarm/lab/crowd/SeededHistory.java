@@ -46,6 +46,8 @@ import org.deskfarm.net.EventLoop;
  * in turn in each zone, its parity and its tags.
  */
 public final class SeededHistory {
+  static final String SMALL_INPUT = "/small";
+  private static final int SMALL_CHUNKS = 9;
   private static final String FOLDER = "history";
   private static final String SNAPSHOT = "snapshot";
   private static final int CHUNKS_PER_FILE = 2_304;
@@ -72,6 +74,9 @@ public final class SeededHistory {
     apply(
         StoreRecord.newBuilder()
             .setCommitPut(CommitPut.newBuilder().setLease(begin("/0")).addEmptyFolders("")));
+    if (chunks > 0) {
+      protect(put(SMALL_INPUT, SMALL_CHUNKS), SMALL_CHUNKS);
+    }
     for (long done = 0; done < chunks; done += CHUNKS_PER_FILE) {
       int count = (int) Math.min(CHUNKS_PER_FILE, chunks - done);
       protect(put("/claims/" + done / CHUNKS_PER_FILE, count), count);

@@ -8,13 +8,14 @@ import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.node.Node;
 import org.deskfarm.core.quorum.client.Caller;
 import org.deskfarm.core.quorum.client.Directory;
+import org.deskfarm.core.transfer.PeerChooser;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.DepotList;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PeerInfo;
-import org.deskfarm.format.wire.Placement;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.lab.pc.DiskOrders;
@@ -79,8 +80,8 @@ final class StandIn implements Directory.Memory {
   }
 
   /** Writes to other stand-ins, by way of {@code post}. */
-  static List<Copy> write(ObjectRef object, Placement placement, Consumer<Note> post) {
-    List<Integer> peers = placement.getTargetsList().stream().map(StandIn::numberOf).toList();
+  static List<Copy> write(ObjectRef object, List<Contact> targets, Consumer<Note> post) {
+    List<Integer> peers = targets.stream().map(StandIn::numberOf).toList();
     peers.forEach(
         peer -> post.accept(new Note(Note.Kind.WRITE, peer, object.getId(), object.getSize())));
     return peers.stream().map(StandIn::copyAt).toList();
@@ -106,6 +107,8 @@ final class StandIn implements Directory.Memory {
 
   /** What would be one process. */
   private final class Stay extends DiskOrders implements Loop {
+    private final PeerChooser chooser =
+        new PeerChooser(info.getContact().getFloor(), this::now, sharedLoop.random(), _ -> false);
     private final Transport transport;
     private final Node node;
     private volatile boolean over;
@@ -116,7 +119,7 @@ final class StandIn implements Directory.Memory {
       var network = new CountedNetwork(transport);
       var directory = new Directory(this, network, StandIn.this, seeds);
       var caller = new Caller(this, network, directory);
-      var work = new PretendWork(StandIn.this, this, caller);
+      var work = new PretendWork(StandIn.this, this, caller, chooser);
       var none = new NoSeatFiles();
       node =
           new Node(info, directory, caller, new Node.Ports(this, network, none, none, this, work));
@@ -138,6 +141,11 @@ final class StandIn implements Directory.Memory {
         Room.count(Tallies.INVENTORIES, 1);
       }
       node.tell(event.build());
+    }
+
+    @Override
+    protected void use(DepotList depots) {
+      chooser.shelves.use(depots);
     }
 
     @Override

@@ -20,6 +20,7 @@ enum Workplace {
   private static final int SITES = 3;
   private static final int PEERS_PER_MACHINE = 20;
   private static final int CORES_PER_MACHINE = 4;
+  private static final int FEW_REDUCERS = 20;
   private static final int FLOORS_PER_SITE = 16;
   private static final int PORTS_PER_SWITCH = 48;
 
@@ -59,7 +60,10 @@ enum Workplace {
   /** For how long a task computes. */
   long taskMillis(Task task, RandomGenerator random) {
     if (this == MACHINES) {
-      return task.hasReduce() ? random.nextLong(700, 2_100) : random.nextLong(50, 150);
+      // The reduces of a small job are as short as maps.
+      return task.hasReduce() && task.getReducers() > FEW_REDUCERS
+          ? random.nextLong(700, 2_100)
+          : random.nextLong(50, 150);
     }
     long bytes =
         task.getMap().getSampleKeys() > 0

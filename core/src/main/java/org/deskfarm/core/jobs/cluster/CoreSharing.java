@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,6 +46,7 @@ public final class CoreSharing {
   }
 
   private final Map<Long, Pool> pools = new LinkedHashMap<>();
+  private final Map<WorkerState, List<WorkerState>> neighbours = new HashMap<>();
   private final Predicate<WorkerState> ready;
   private final BooleanSupplier storming;
 
@@ -62,6 +64,7 @@ public final class CoreSharing {
   }
 
   void joined(WorkerState worker) {
+    forgetNeighbours(worker);
     for (CorePool stated : worker.pools()) {
       Pool pool = pools.computeIfAbsent(stated.getId(), _ -> new Pool());
       pool.members.add(worker);
@@ -72,6 +75,8 @@ public final class CoreSharing {
   }
 
   void left(WorkerState worker) {
+    forgetNeighbours(worker);
+    neighbours.remove(worker);
     for (CorePool stated : worker.pools()) {
       Pool pool = pool(stated);
       pool.members.remove(worker);
@@ -130,16 +135,29 @@ public final class CoreSharing {
    * Each peer has them in another order.
    */
   public List<WorkerState> neighbours(WorkerState worker) {
+    return neighbours.computeIfAbsent(worker, this::findNeighbours);
+  }
+
+  private List<WorkerState> findNeighbours(WorkerState worker) {
     for (CorePool stated : worker.pools()) {
       if (isCrowded(stated)) {
         List<WorkerState> others = new ArrayList<>(pool(stated).members);
         Collections.rotate(others, -others.indexOf(worker));
         others.removeIf(
             other -> other.equals(worker) || !other.session.floor().equals(worker.session.floor()));
-        return others;
+        return List.copyOf(others);
       }
     }
     return List.of();
+  }
+
+  private void forgetNeighbours(WorkerState of) {
+    for (CorePool stated : of.pools()) {
+      Pool pool = pools.get(stated.getId());
+      if (pool != null) {
+        pool.members.forEach(neighbours::remove);
+      }
+    }
   }
 
   private Set<WorkerState> choose(Predicate<WorkerState> fit) {

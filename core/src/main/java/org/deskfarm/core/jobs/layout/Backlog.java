@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Shuffle;
-import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.TaskName;
 
 /** Which bands of which splits of a job nobody has won or is working on. */
@@ -116,10 +115,15 @@ public final class Backlog {
 
   /** Whether more than one attempt is working on some part of this task. */
   public boolean contested(TaskName task) {
-    return Tasks.bands(job.shuffle.bandsOf(task))
-        .anyMatch(
-            band ->
-                task.getSplitsList().stream().anyMatch(split -> claims[split * bands + band] > 1));
+    for (int mask = job.shuffle.bandsOf(task); mask != 0; mask &= mask - 1) {
+      int band = Integer.numberOfTrailingZeros(mask);
+      for (int i = 0; i < task.getSplitsCount(); i++) {
+        if (claims[task.getSplits(i) * bands + band] > 1) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** The same for its first split alone, which is enough to know a map that has a backup. */
@@ -130,8 +134,11 @@ public final class Backlog {
   }
 
   private void count(TaskName task, int change) {
-    for (int band : Tasks.bands(job.shuffle.bandsOf(task)).toArray()) {
-      task.getSplitsList().forEach(split -> claims[split * bands + band] += (byte) change);
+    for (int mask = job.shuffle.bandsOf(task); mask != 0; mask &= mask - 1) {
+      int band = Integer.numberOfTrailingZeros(mask);
+      for (int i = 0; i < task.getSplitsCount(); i++) {
+        claims[task.getSplits(i) * bands + band] += (byte) change;
+      }
     }
     refresh(task);
   }

@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.math.BigInteger;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.state.LoggedJob;
@@ -222,27 +220,33 @@ public final class SplitIndex {
 
   /** How much of these splits the peer's machine holds. */
   public long bytesOnMachineOf(List<Integer> splits, WorkerState worker) {
-    List<Session> near = machineOf(worker);
+
     long bytes = 0;
     for (int split : splits) {
       List<Session> known = checked.get(split);
       bytes +=
-          Collections.disjoint(known == null ? holders(split) : known, near)
-              ? 0
-              : job.splits.bytes(split);
+          anyOnMachineOf(known == null ? holders(split) : known, worker)
+              ? job.splits.bytes(split)
+              : 0;
     }
     checked.clear();
     return bytes;
   }
 
   public boolean onMachineOf(int split, WorkerState worker) {
-    return !Collections.disjoint(holders(split), machineOf(worker));
+    return anyOnMachineOf(holders(split), worker);
   }
 
-  private List<Session> machineOf(WorkerState worker) {
-    return Stream.concat(Stream.of(worker), context.sharing.neighbours(worker).stream())
-        .map(each -> each.session)
-        .toList();
+  private boolean anyOnMachineOf(List<Session> holders, WorkerState worker) {
+    if (holders.contains(worker.session)) {
+      return true;
+    }
+    for (WorkerState neighbour : context.sharing.neighbours(worker)) {
+      if (holders.contains(neighbour.session)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Some pending splits of a peer's list, each with its count of rivals, the fewest first. */

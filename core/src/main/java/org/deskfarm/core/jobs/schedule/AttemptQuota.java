@@ -38,7 +38,7 @@ final class AttemptQuota {
   }
 
   boolean isFilled(WorkerState worker, boolean reducing) {
-    long room = (reducing ? SHORT_ATTEMPTS_PER_SLOT : mapsPerSlot()) * worker.slots();
+    int room = (reducing ? SHORT_ATTEMPTS_PER_SLOT : mapsPerSlot()) * worker.slots();
     return (worker.attempts.size() >= room && counted(worker, reducing).count() >= room)
         || (!reducing && isBehindWithStoring(worker));
   }

@@ -42,7 +42,7 @@ final class Dealer {
   private static final int PEERS_PER_PASS = 100;
 
   private static final int WORK_PER_PASS = 2_500;
-  private static final int WORK_PER_ATTEMPT = 10;
+  private static final int WORK_PER_ATTEMPT = 24;
 
   private static final int SPLITS_PASSED_PER_WORK = 50;
 
@@ -205,13 +205,13 @@ final class Dealer {
     }
   }
 
-  /**
-   * The one job that may have tasks before there are slots for them. All others must be passing.
-   */
+  /** The one job that may have tasks before there are slots for them. All others must be slight. */
   private static @Nullable JobExecution queuing(List<JobExecution> hungry) {
     List<JobExecution> lasting =
         hungry.stream().filter(run -> hungry.size() == 1 || !run.planner.small.passing()).toList();
-    return lasting.size() == 1 ? lasting.getFirst() : null;
+    List<JobExecution> large =
+        lasting.size() == 1 ? lasting : lasting.stream().filter(run -> !run.slight()).toList();
+    return large.size() == 1 ? large.getFirst() : null;
   }
 
   /** A long map would take the slot that a passing job is waiting for. */
@@ -220,7 +220,7 @@ final class Dealer {
   }
 
   /**
-   * Only a passing job can do its work between another's leased maps, and only if those are short.
+   * Only a slight job can do its work between another's leased maps, and only if those are short.
    */
   void takeBackLeasesInTheWay() {
     for (JobExecution run : runs.values()) {
@@ -230,7 +230,7 @@ final class Dealer {
                   other ->
                       !other.equals(run)
                           && other.hasWork()
-                          && !(other.planner.small.passing() && mayLease(run, true)))) {
+                          && !(other.slight() && mayLease(run, true)))) {
         run.takeBackLeases();
       }
     }

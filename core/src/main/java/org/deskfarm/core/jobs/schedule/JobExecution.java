@@ -163,6 +163,10 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     return attempts.demand();
   }
 
+  boolean slight() {
+    return planner.slight(demand());
+  }
+
   int priority() {
     return job.spec.getPriority();
   }

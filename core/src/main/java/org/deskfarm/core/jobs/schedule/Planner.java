@@ -54,6 +54,8 @@ final class Planner {
   /** Input that crosses so soon costs far less than reading a parity group for each chunk. */
   private static final double QUICK_IMPORT_SECONDS = 0.25;
 
+  private static final int SLIGHT_PART = 4;
+
   /** Splits that are looked up when a job begins; and in each tick, however busy. */
   private static final int FIRST_SURVEY = 5_000;
 
@@ -105,7 +107,8 @@ final class Planner {
     crew = new JobCrew(job, context, blocklist);
     backlog = new Backlog(job);
     index = new SplitIndex(job, context);
-    index.survey(backlog, FIRST_SURVEY);
+    // A new leader knows no holder yet, and would look through every split's parity.
+index.survey(backlog, context.sessionManager.crowdRushing() ? 0 : FIRST_SURVEY);
     bands = new Bands(job, context, index.zones);
     bands.review(crew.onDuty(context.eligible.of(job)));
     sizer = new MapSizer(job, context);
@@ -393,6 +396,14 @@ final class Planner {
     return !maps.farFromItsEnd() || late.stuck(context.now());
   }
 
+  /**
+   * Whether the job is soon gone, or wants so few slots that it can have them between another's
+   * maps.
+   */
+  boolean slight(int demand) {
+    return small.passing() || SLIGHT_PART * ((long) demand + waitingTasks()) <= context.slots();
+  }
+
   /** Whether this is a passing job, and some of its next tasks' input is on the peer. */
   boolean prefers(WorkerState worker) {
     return small.passing()
@@ -403,7 +414,7 @@ final class Planner {
   /** False if {@link #next} is sure to find nothing that this peer has room for. */
   boolean mayHaveWorkFor(WorkerState worker) {
     return (crew.onDuty(worker)
-            || backlog.isEmpty()
+            || reducing()
             || backups.count() > 0
             || blocklist.anyFailure()
             || purity.anyFailure())

@@ -197,7 +197,12 @@ public final class Winners {
   }
 
   public boolean mapsComplete() {
-    return Tasks.bands(shuffle.allBands()).allMatch(this::mapsComplete);
+    for (int band = 0; shuffle.allBands() >> band != 0; band++) {
+      if (!mapsComplete(band)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Whether the task is a merge, and one of its segments has no winner. */

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Member;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,8 +30,10 @@ final class AgreedClock {
   private long agreedOrigin;
   private boolean wrong;
 
-  /** The last answer stands while nothing is heard and neither clock moves. Each record asks. */
-  private @Nullable Reading answeredFor;
+  /**
+   * The last answer stands for the rest of an action, unless a clock is heard. Each record asks.
+   */
+  private long answeredAt = Long.MIN_VALUE;
 
   AgreedClock(Loop loop) {
     this.loop = loop;
@@ -40,21 +41,20 @@ final class AgreedClock {
   }
 
   void heard(Member member, long clockMillis) {
-    answeredFor = null;
+    answeredAt = Long.MIN_VALUE;
     readings.put(member.getName(), new Reading(clockMillis - loop.now(), loop.now()));
   }
 
   /** Takes the leader's word, as a member that hears no other clock must. */
   void told(long agreedMillis) {
-    answeredFor = null;
+    answeredAt = Long.MIN_VALUE;
     agree(agreedMillis - loop.now());
   }
 
   long now() {
-    var own = new Reading(loop.wallClock() - loop.now(), loop.now());
-    if (!own.equals(answeredFor)) {
-      answeredFor = own;
-      takeMedian(own.origin());
+    if (answeredAt != loop.now()) {
+      answeredAt = loop.now();
+      takeMedian(loop.wallClock() - loop.now());
     }
     return agreedOrigin + loop.now();
   }
