@@ -17,9 +17,9 @@ final class HeapSweeper {
   private static final long DOUBLED_BYTES = 96 << 20;
 
   /** A leader's pauses are long, and the whole office waits for them. */
-private static final int RESTS_PER_PAUSE = 50;
+  private static final int RESTS_PER_PAUSE = 50;
 
-private static final long QUIET_BYTES = 1 << 20;
+  private static final long QUIET_BYTES = 1 << 20;
   private static final int PERIODS_UNTIL_REST = 6;
 
   private HeapSweeper() {}
@@ -36,7 +36,7 @@ private static final long QUIET_BYTES = 1 << 20;
     long survivedBytes = 0;
     long earlierBytes = 0;
     long quietPeriods = 0;
-long restsUntil = System.nanoTime();
+    long restsUntil = System.nanoTime();
     while (true) {
       LockSupport.parkNanos(PERIOD.toNanos());
       Buffers.SHARED.trim();
@@ -44,9 +44,10 @@ long restsUntil = System.nanoTime();
       quietPeriods = Math.abs(bytes - earlierBytes) < QUIET_BYTES ? quietPeriods + 1 : 0;
       long growth = Math.max(Math.min(survivedBytes, DOUBLED_BYTES), survivedBytes / 2);
       long began = System.nanoTime();
-boolean grown = bytes > survivedBytes + growth + SLACK_BYTES && began - restsUntil >= 0;
-if (grown || quietPeriods == PERIODS_UNTIL_REST) { System.gc();
-restsUntil = began + RESTS_PER_PAUSE * (System.nanoTime() - began);
+      boolean grown = bytes > survivedBytes + growth + SLACK_BYTES && began - restsUntil >= 0;
+      if (grown || quietPeriods == PERIODS_UNTIL_REST) {
+        System.gc();
+        restsUntil = began + RESTS_PER_PAUSE * (System.nanoTime() - began);
         survivedBytes = usedBytes();
       }
       earlierBytes = usedBytes();

@@ -1,17 +1,18 @@
 package org.deskfarm.core.jobs.schedule;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.state.LoggedJob;
-import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.BoundaryPacking;
+import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.PackedBoundaries;
@@ -65,13 +66,17 @@ final class AttemptOrders {
       start.setBoundaries(boundaries);
     }
     start.setUnmeasured(!planner.sizes.measuresNextMap());
-    if (planner.rebuilds(attempt)) {
+    boolean rebuilds = planner.rebuilds(attempt);
+    if (rebuilds) {
       start.setRecipes(context.store.recipesOn(input(task), floor));
     }
-    List<Session> neighbours =
-        context.sharing.neighbours(attempt.worker).stream().map(each -> each.session).toList();
-    if (!neighbours.isEmpty()) {
-      input(task).stream().distinct().forEach(object -> addIfNear(object, neighbours, start));
+    List<WorkerState> neighbours = context.sharing.neighbours(attempt.worker);
+    // A leased map must find its input while there is no leader to ask.
+    boolean anywhere = attempt.leased && !rebuilds;
+    if (anywhere || !neighbours.isEmpty()) {
+      for (long object : input(task)) {
+        addHolders(object, attempt.worker, anywhere, start);
+      }
     }
     return start.addAllBandFloors(planner.exchange.placeFor(attempt.worker));
   }
@@ -82,25 +87,41 @@ final class AttemptOrders {
   }
 
   private List<Long> input(TaskName map) {
-    return Tasks.objects(
-        map.getSplitsList().stream().flatMap(s -> job.splits.chunks(s).stream()).toList());
+    Set<Long> objects = new LinkedHashSet<>();
+    for (int split : map.getSplitsList()) {
+      for (Chunk chunk : job.splits.chunks(split)) {
+        objects.add(chunk.getObject().getId());
+      }
+    }
+    return List.copyOf(objects);
   }
 
-  /**
-   * Saves the peer a question, and the network the bytes. One more holder is there to fall over to.
-   */
-  private void addIfNear(long object, List<Session> neighbours, StartAttempt.Builder start) {
-    List<Session> holders = new ArrayList<>(context.store.presentHolders(object));
+  /** Saves the peer a question. A holder on its own machine saves the network the bytes too. */
+  private void addHolders(
+      long object, WorkerState reader, boolean anywhere, StartAttempt.Builder start) {
+    List<Session> holders = context.store.presentHolders(object);
+    if (holders.contains(reader.session)) {
+      return;
+    }
+    holders = new ArrayList<>(holders);
     holders.removeIf(holder -> holder.quiet(context.now()));
-    holders.sort(Comparator.comparing(holder -> !neighbours.contains(holder)));
-    if (holders.isEmpty() || !neighbours.contains(holders.getFirst())) {
+    Session near = null;
+    for (WorkerState neighbour : context.sharing.neighbours(reader)) {
+      near = near == null && holders.contains(neighbour.session) ? neighbour.session : near;
+    }
+    if (holders.isEmpty() || (near == null && !anywhere)) {
       return;
     }
     Locations.Builder known = start.getRecipesBuilder();
-    Location.Builder location = known.addLocationsBuilder().setNearest(known.getPeersCount());
-    location.setNearestFolder(holders.getFirst().info().getObjectsFolder());
+    Location.Builder location = known.addLocationsBuilder();
     location.getObjectBuilder().setId(object);
-    for (Session holder : holders.subList(0, Math.min(2, holders.size()))) {
+    if (near != null) {
+      location.setNearest(known.getPeersCount()).setNearestFolder(near.info().getObjectsFolder());
+      holders.remove(near);
+      // One more is there to fall over to.
+      holders = Stream.concat(Stream.of(near), holders.stream().limit(1)).toList();
+    }
+    for (Session holder : holders) {
       location.addPresent(known.getPeersCount());
       known.addPeers(holder.info().getContact());
     }

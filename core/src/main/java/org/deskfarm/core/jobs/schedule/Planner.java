@@ -108,7 +108,7 @@ final class Planner {
     backlog = new Backlog(job);
     index = new SplitIndex(job, context);
     // A new leader knows no holder yet, and would look through every split's parity.
-index.survey(backlog, context.sessionManager.crowdRushing() ? 0 : FIRST_SURVEY);
+    index.survey(backlog, context.sessionManager.crowdRushing() ? 0 : FIRST_SURVEY);
     bands = new Bands(job, context, index.zones);
     bands.review(crew.onDuty(context.eligible.of(job)));
     sizer = new MapSizer(job, context);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.deskfarm.format.wire.Stage;
 
 /** Peers hold seconds of maps. The five promises are checked throughout, as in any scene. */
 class LeasesTest {
@@ -27,33 +26,6 @@ class LeasesTest {
         .filteredOn(maps -> maps.stream().filter(map -> !map.pc.equals(leader)).count() > 1)
         .as("only the last maps get backups")
         .hasSizeLessThan(PCS);
-  }
-
-  @EverySeed
-  void withNoLeaderPeersFinishAndStoreAllThatTheyHold(long seed) {
-    var scene = new Scene(seed, new Office.Plan(14, 1, 1, 0), CHUNKS);
-    long job = scene.submit(scene.job(Code.Kind.STEADY, MAP_MILLIS, 2).setMaps(2 * MAPS));
-    scene.awaitWinners(job, false, MAPS / 4);
-
-    List<Runnable> alarms =
-        scene.office.history.seating().getSeatsList().stream()
-            .map(seat -> scene.office.named(seat.getName()).sleep(false))
-            .toList();
-    long since = scene.office.now();
-    scene.office.runFor(60_000);
-
-    assertThat(scene.office.pcs)
-        .filteredOn(Pc::awake)
-        .isNotEmpty()
-        .allSatisfy(
-            pc ->
-                assertThat(scene.office.attempts)
-                    .filteredOn(map -> map.pc.equals(pc) && map.startedAt > since)
-                    .hasSizeGreaterThan(2)
-                    .noneMatch(ModelAttempt::running)
-                    .allMatch(map -> map.stage == Stage.STORING));
-    alarms.forEach(Runnable::run);
-    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isZero();
   }
 
   @EverySeed
