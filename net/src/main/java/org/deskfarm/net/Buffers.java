@@ -6,8 +6,8 @@ import io.netty.buffer.UnpooledDirectByteBuf;
 import io.netty.buffer.UnpooledHeapByteBuf;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,15 +15,19 @@ import org.jspecify.annotations.Nullable;
  * new one must be zeroed first. Netty's own pools do that too, but kept 30 MB of an idle peer.
  */
 public final class Buffers extends AbstractByteBufAllocator {
-  public static final Buffers SHARED = new Buffers(16 << 20);
+  public static final Buffers SHARED = new Buffers(48 << 20);
 
   private static final int SMALLEST_BYTES = 256;
   private static final int LARGEST_BYTES = 1 << 20;
 
   private final long mostSpareBytes;
 
-  // Guarded by this. By capacity, with the last one released, which the CPU's cache has, in front.
-  private final Map<Integer, Deque<Reusable>> spare = new HashMap<>();
+  // Guarded by this. By size class, with the last one released, which the CPU's cache has, in
+  // front.
+  private final List<Deque<Reusable>> spare =
+      Stream.<Deque<Reusable>>generate(ArrayDeque::new)
+          .limit(sizeClass(LARGEST_BYTES) + 1L)
+          .toList();
   private long spareBytes;
 
   Buffers(long mostSpareBytes) {
@@ -33,8 +37,8 @@ public final class Buffers extends AbstractByteBufAllocator {
 
   /** Gives the buffers that aren't in use back to the system. */
   public synchronized void trim() {
-    spare.values().forEach(buffers -> buffers.forEach(Reusable::free));
-    spare.clear();
+    spare.forEach(buffers -> buffers.forEach(Reusable::free));
+    spare.forEach(Deque::clear);
     spareBytes = 0;
   }
 
@@ -68,9 +72,14 @@ public final class Buffers extends AbstractByteBufAllocator {
     return Math.ceilDiv(least, step) * step;
   }
 
+  /** Numbers the rounded sizes. */
+  private static int sizeClass(int rounded) {
+    int power = Integer.numberOfTrailingZeros(Integer.highestOneBit(rounded));
+    return 4 * power + (rounded >> (power - 2)) % 4;
+  }
+
   private synchronized @Nullable Reusable take(int capacity) {
-    Deque<Reusable> buffers = spare.get(capacity);
-    Reusable buffer = buffers == null ? null : buffers.poll();
+    Reusable buffer = spare.get(sizeClass(capacity)).poll();
     spareBytes -= buffer == null ? 0 : capacity;
     return buffer;
   }
@@ -80,7 +89,7 @@ public final class Buffers extends AbstractByteBufAllocator {
       return false;
     }
     spareBytes += buffer.size;
-    spare.computeIfAbsent(buffer.size, _ -> new ArrayDeque<>()).push(buffer);
+    spare.get(sizeClass(buffer.size)).push(buffer);
     return true;
   }
 
