@@ -37,5 +37,33 @@ A wrong guess: that the cap of 64 pairs was what held back the 4,000 peers. They
 
 ## What it gained
 
-In the full-size simulator with the Fleet's prices (`bench/predict`), whose machines are all alike, a calm job took 28.5 s against 28.7.
-With every seat frozen, all maps that were computing are stored (`ShelvesTest`); before, none was.
+| Measure | Before | After |
+|---|---|---|
+| Small queries with 2 s syncs on their PC, over calm; 8 real peers on a busy machine | 13 and 20 | 1.0, 1.0, 1.7 and **29** |
+| Maps that are stored while every seat is frozen (`ShelvesTest`) | None | All that were computing |
+| The Fleet in the full-size simulator, calm | 28.7 s | 28.5 |
+| Two of its storms | 68 and 74 s | 60 and 70 |
+| Finished maps that ran again in those | 80 and 199 | 92 and **337** |
+
+The simulator's machines are all alike, so it can't show what leaving a slow depot gains. Its storms vary by 10 s from any change at all, so two prove nothing either way.
+In the run that took 29 times as long, every query took 6.1 s, which is three syncs. That fits a slow PC that had become the leader, but this was not checked.
+
+Waves on 60 real peers gave right answers, with no map run again, through an exodus and a storm.
+
+**A flaw that was found by reading,** after the first version: an untried successor seemed quicker than any depot that took over a second. Overload would have scattered
+runs over all peers, and each reader would have connected to each. A successor now counts as no quicker than the slowest depot.
+
+## Not built: shelves that heal themselves, and readers with no feed
+
+A lost run is still noticed and copied by the leader. In the simulator's storms about one loss a second goes on to the end of the job. Each costs 2 to 6 s, and every
+range that has a new home waits for it. So the reduces take 16 to 22 s, where a calm job's take 6.5. These steps would land one by one, all behind `RunExchange`:
+
+1. **Holders learn their shelf.** `WriteObject` carries the shelf's id, its holders and the writer's list. A holder keeps that in memory, and forgets it with the job's delete orders.
+2. **They watch each other.** The bulk connections along a chain already ping while a stream is open, so a holder keeps one idle stream to each other holder. A closed one
+   tells of a crash at once, and silence tells of a sleeper in 1.25 s. A depot has about 20 such neighbours.
+3. **The first survivor copies the shelf** to the next depot of the list, with `announce` set, as `CopySender` does. The leader logs it as any acquired copy, or orders it
+   deleted if its map lost. `RedundancyMonitor` must give runs a second's grace, or both will copy, and `LostOutputs` needs no change. The leader's renewal stays as the fallback.
+4. **Only then drop the feed.** A home asks each depot for its ranges of all that is new, and a reduce's order names the winners. This needs the band's depots
+   in the log, or a new leader must hear them from the homes.
+
+Do 3 in the model first (`lab/pc`), and judge it on 15 storms or more. Output parts of reduces still ask the leader where to go, since they must suit floors and habits.

@@ -154,9 +154,16 @@ public final class Shelves {
       open.removeIf(each -> chosen.stream().anyMatch(any -> any.getMachine() == each.getMachine()));
       Depot best = null;
       double least = Double.POSITIVE_INFINITY;
+      // When all depots are busy, so is the office. Other peers would only add connections.
+      double spareMillis =
+          open.stream()
+              .filter(each -> each.getPair() != 0)
+              .mapToDouble(each -> waitMillis(each, size))
+              .max()
+              .orElse(0);
       for (Depot depot : open) {
-        double cost =
-            (NOISE_MILLIS + waitMillis(depot, size)) * flaws(depot, chosen, open, stock, size);
+        double millis = Math.max(waitMillis(depot, size), depot.getPair() == 0 ? spareMillis : 0);
+        double cost = (NOISE_MILLIS + millis) * flaws(depot, chosen, open, stock, size);
         best = cost < least ? depot : best;
         least = Math.min(least, cost);
       }

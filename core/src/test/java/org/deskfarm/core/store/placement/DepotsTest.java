@@ -94,6 +94,15 @@ class DepotsTest {
   }
 
   @Test
+  void writersKeepToTheDepotsWhenAllOfThemAreSlow() {
+    var shuffle = new FakeShuffle(oneFloor(200, 1), 1, 1e8);
+    Set<FakePeer> usual = depots(shuffle.writeInTurns(200, 20, RUN));
+    shuffle.millisAt = _ -> 20_000;
+
+    assertThat(depots(shuffle.writeInTurns(200, 10, RUN))).isSubsetOf(usual);
+  }
+
+  @Test
   void aWriterKeepsOneSetOfHoldersWhileTheyKeepUp() {
     var shuffle = new FakeShuffle(office, 1, 1e9);
 
