@@ -131,10 +131,15 @@ final class User {
   }
 
   void submit(SubmitJob.Builder job, Consumer<Reply> done) {
-    job.setKey(job.getKey().isEmpty() ? KEY : job.getKey());
     if (!job.getProgram().hasQuery()) {
       job.addShippedBuilder().setName("job.jar").setPath(CODE_PATH);
     }
+    submitWithoutCode(job, done);
+  }
+
+  /** Each modelled attempt fetches its job's code, where a real peer does so once. */
+  void submitWithoutCode(SubmitJob.Builder job, Consumer<Reply> done) {
+    job.setKey(job.getKey().isEmpty() ? KEY : job.getKey());
     var request = Request.newBuilder().setJob(JobRequest.newBuilder().setSubmit(job));
     change(request, done);
   }

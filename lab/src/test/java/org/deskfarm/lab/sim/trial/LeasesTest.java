@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Stage;
 
 /** Peers hold seconds of maps. The five promises are checked throughout, as in any scene. */
 class LeasesTest {
@@ -26,6 +28,37 @@ class LeasesTest {
         .filteredOn(maps -> maps.stream().filter(map -> !map.pc.equals(leader)).count() > 1)
         .as("only the last maps get backups")
         .hasSizeLessThan(PCS);
+  }
+
+  @EverySeed
+  void withNoLeaderPeersFinishAndStoreAllThatTheyHold(long seed) {
+    var scene = new Scene(seed, new Office.Plan(14, 1, 1, 0), CHUNKS);
+    var spec = scene.job(Code.Kind.STEADY, MAP_MILLIS, 2).setMaps(2 * MAPS);
+    Reply reply =
+        scene.user.await("the job is submitted", done -> scene.user.submitWithoutCode(spec, done));
+    long job = reply.getJob().getStatus().getJob();
+    scene.awaitWinners(job, false, MAPS / 4);
+
+    List<Runnable> alarms =
+        scene.office.history.seating().getSeatsList().stream()
+            .map(seat -> scene.office.named(seat.getName()).sleep(false))
+            .toList();
+    long since = scene.office.now();
+    scene.office.runFor(60_000);
+
+    List<ModelAttempt> begun =
+        scene.office.attempts.stream()
+            .filter(map -> map.pc.awake() && map.startedAt > since)
+            .toList();
+    assertThat(begun)
+        .filteredOn(ModelAttempt::running)
+        .allMatch(map -> needsSleepersInput(scene, map));
+    assertThat(begun)
+        .filteredOn(map -> !map.running())
+        .allMatch(map -> map.stage == Stage.STORING)
+        .hasSizeGreaterThan(5 * (scene.office.pcs.size() - alarms.size()));
+    alarms.forEach(Runnable::run);
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isZero();
   }
 
   @EverySeed
@@ -110,5 +143,14 @@ class LeasesTest {
     return scene.office.attempts.stream()
         .filter(each -> !each.name.hasRange() && !each.name.getSample())
         .collect(Collectors.groupingBy(each -> each.name.getSplits(0)));
+  }
+
+  private static boolean needsSleepersInput(Scene scene, ModelAttempt map) {
+    return map.task.getMap().getSplitsList().stream()
+        .flatMap(split -> split.getChunksList().stream())
+        .anyMatch(
+            chunk ->
+                scene.office.contents.holders(chunk.getObject().getId()).stream()
+                    .noneMatch(Pc::awake));
   }
 }
