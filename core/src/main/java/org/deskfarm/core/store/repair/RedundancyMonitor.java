@@ -74,6 +74,13 @@ public final class RedundancyMonitor {
 
   private boolean inspectedEarly;
   private int looks;
+  private boolean shuffling;
+
+  // The sweep meets a group's chunks one after another, and nothing changes during it.
+  private boolean sweeping;
+  private @Nullable ParityGroup sweptGroup;
+  private int spareOfSweptGroup;
+
   private int sweepRow;
   private long sweepAt = Long.MIN_VALUE;
 
@@ -130,6 +137,7 @@ public final class RedundancyMonitor {
   }
 
   void tick(long now, long date, boolean shuffling) {
+    this.shuffling = shuffling;
     int slowdown = shuffling ? SHUFFLING_SLOWDOWN : 1;
     jobsDue = jobsDue(date);
     trials.tick(now);
@@ -152,12 +160,15 @@ public final class RedundancyMonitor {
     for (; looks < LOOKS_PER_TICK / slowdown && !suspects.isEmpty(); looks++) {
       inspect(suspects.removeFirstLong());
     }
+    sweeping = true;
+    sweptGroup = null;
     for (; looks < LOOKS_PER_TICK / slowdown && hurried > 0; looks++) {
       sweepOn(now);
     }
     for (int i = 0; i < SWEEP_ROWS_PER_TICK / slowdown && now >= sweepAt; i++) {
       sweepOn(now);
     }
+    sweeping = false;
   }
 
   private void sweepOn(long now) {
@@ -278,8 +289,8 @@ public final class RedundancyMonitor {
       if (present == 1
           && holders.size() == 1
           && demand != Demand.TRASH
-          && balance.lopsided(id, holders.getFirst())
-          && !isBeingRead(requireNonNull(table.group(id)).id(0))) {
+          && !isBeingRead(requireNonNull(table.group(id)).id(0))
+          && balance.lopsided(id, holders.getFirst())) {
         return Need.PARITY;
       }
       return present > 1 ? Need.SURPLUS : misplacement(id, demand, holders, present);
@@ -307,7 +318,7 @@ public final class RedundancyMonitor {
         || (present == 0 && holders.size() < COPIES)
         || (present < COPIES && demand.byDay())) {
       looks += LOOKS_PER_GROUP;
-      cover = locator.cover(id);
+      cover = cover(id);
     }
     if (demand.byDay()
         && cover != Health.Cover.AMPLE
@@ -345,6 +356,19 @@ public final class RedundancyMonitor {
     return need != null || !committed ? need : misplacement(id, demand, holders, present);
   }
 
+  private Health.Cover cover(long id) {
+    ParityGroup group = sweeping ? table.group(id) : null;
+    if (group == null) {
+      return locator.cover(id);
+    }
+    if (!group.equals(sweptGroup)) {
+      sweptGroup = group;
+      spareOfSweptGroup = locator.spare(group, 0);
+    }
+    return Health.Cover.of(
+        spareOfSweptGroup - (members.anyCopyCounts(id, table) ? 1 : 0), group.width());
+  }
+
   /** Its job then needs the sites' links more than evening out does. */
   private boolean isBeingRead(long chunk) {
     return table.pinned(chunk);
@@ -380,6 +404,10 @@ public final class RedundancyMonitor {
   /** A copy moves in two steps: another is made, and then it is the surplus. */
   private @Nullable Need misplacement(
       long id, Demand demand, List<PeerRecord> holders, int present) {
+    if (shuffling) {
+      // Moves wait for the job, and the sweep finds them again.
+      return null;
+    }
     List<PeerRecord> staying = balance.staying(id, holders);
     if (staying.size() == holders.size() || present == 0) {
       return null;
