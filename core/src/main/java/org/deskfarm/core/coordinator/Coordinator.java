@@ -292,7 +292,7 @@ public final class Coordinator implements Replica {
   }
 
   private void followPolicy() {
-    catalogue.holdings.limitDisks(new OfficePolicy(policy.current()).diskCopies());
+    catalogue.follow(new OfficePolicy(policy.current()));
   }
 
   private Reply.Builder changeQuarantine(QuarantineChange change) {

@@ -69,9 +69,9 @@ public final class Node implements Network.Receiver {
     sessionClient.start();
   }
 
-  /** Whether it takes part in a job or holds a seat. */
+  /** Whether it takes part in a job, is wanted for one or for a copy, or holds a seat. */
   public boolean working() {
-    return sessionClient.busy() || seats.seated();
+    return sessionClient.busy() || sessionClient.wanted() || seats.seated();
   }
 
   /** Is called on the loop, before any task that came with the policy can have a slot. */

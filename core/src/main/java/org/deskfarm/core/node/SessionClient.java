@@ -18,6 +18,7 @@ import org.deskfarm.format.wire.Orders;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.format.wire.WakeCall;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +34,7 @@ public final class SessionClient implements Network.Receiver {
 
   private static final long WELCOME_MILLIS = 1_000;
   private static final long REFUSED_MILLIS = 1_000;
+  private static final long WANTED_MILLIS = 15_000;
 
   private final Loop loop;
   private final Network network;
@@ -60,6 +62,7 @@ public final class SessionClient implements Network.Receiver {
   private long refusedUntil = Long.MIN_VALUE;
   private String refusal = "";
   private long openAt = Long.MIN_VALUE;
+  private long wantedAt = Long.MIN_VALUE / 2;
   private boolean overdue;
   private boolean flushDue;
   private boolean gone;
@@ -122,6 +125,11 @@ public final class SessionClient implements Network.Receiver {
     return taskSlots.busy();
   }
 
+  /** Whether the leader has just asked this PC to stay awake, or to take a copy. */
+  boolean wanted() {
+    return loop.now() - wantedAt < WANTED_MILLIS;
+  }
+
   /** Gives notice, and opens no more sessions. */
   public void leave() {
     gone = true;
@@ -178,12 +186,23 @@ public final class SessionClient implements Network.Receiver {
       }
       orders.getSilentList().forEach(storage::avoid);
       orders.getDialsList().forEach(this::dial);
-      orders.getWakesList().forEach(alarm);
+      orders.getWakesList().forEach(this::wake);
+      if (orders.getStoreList().stream().anyMatch(StoreOrder::hasAcquire)) {
+        wantedAt = loop.now();
+      }
       orders.getStoreList().forEach(storage::execute);
       orders.getJobsList().forEach(taskSlots::obey);
       if (taskSlots.busy() != wasBusy) {
         flushSoon();
       }
+    }
+  }
+
+  private void wake(WakeCall call) {
+    if (call.getPeer().getName().equals(self.getContact().getName())) {
+      wantedAt = loop.now();
+    } else {
+      alarm.accept(call);
     }
   }
 

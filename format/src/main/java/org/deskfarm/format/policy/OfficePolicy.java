@@ -22,7 +22,7 @@ public record OfficePolicy(Policy policy) {
 
   private static final int LONGEST_VALUE = 200;
 
-  private static final String COPIES_IF_WOKEN = "4.25";
+  private static final double COPIES_IF_WOKEN = 4.25;
 
   /** What can be set. A check throws {@link IllegalArgumentException} with what it expects. */
   public enum PolicyKey {
@@ -39,7 +39,7 @@ public record OfficePolicy(Policy policy) {
     MEMORY_ALLOWANCE_BYTES("", upTo(Long.MAX_VALUE)),
     DISK_ALLOWANCE_BYTES("", upTo(Long.MAX_VALUE)),
     /**
-     * 4.25 saves about a fifth of the disk, and is the default where PCs are woken. Elsewhere
+     * 4.25 saves about a fifth of the disk, and is the default once PCs have been woken. Elsewhere
      * nights then rebuild more and wait more often, so lower it only if disks are the limit
      * (journal/less-disk.md).
      */
@@ -80,7 +80,7 @@ public record OfficePolicy(Policy policy) {
         .filter(setting -> setting.getKey().equals(key.toString()))
         .map(PolicySetting::getValue)
         .findAny()
-        .orElseGet(() -> key == PolicyKey.DISK_COPIES && wakes() ? COPIES_IF_WOKEN : key.unset);
+        .orElseGet(() -> key == PolicyKey.DISK_COPIES && wakes() ? "" : key.unset);
   }
 
   public boolean wakes() {
@@ -105,8 +105,12 @@ public record OfficePolicy(Policy policy) {
     return who.equals("true") || (who.equals("seats") && mayHoldSeat);
   }
 
-  public double diskCopies() {
-    return Double.parseDouble(value(PolicyKey.DISK_COPIES));
+  /** Unless it is set, it is lower once PCs have been {@code seenToWake}. */
+  public double diskCopies(boolean seenToWake) {
+    String value = value(PolicyKey.DISK_COPIES);
+    return !value.isEmpty()
+        ? Double.parseDouble(value)
+        : seenToWake ? COPIES_IF_WOKEN : Double.parseDouble(PolicyKey.DISK_COPIES.unset);
   }
 
   public long idleSeconds() {

@@ -2,9 +2,11 @@ package org.deskfarm.lab.night;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
+import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Timing;
+import org.deskfarm.core.jobs.leader.Waker;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -105,9 +107,12 @@ public final class Night {
   private NightReport play(int otherJobs) {
     var history = new StoredHistory(site, evening, startMillis);
     NightSeat seat = site.seat;
-    history.load(state);
+    long aheadMillis = site.scenario.rules().wakes() && evening.day() > 1 ? Waker.AHEAD_MILLIS : 0;
+    history.load(state, evening.presentAt(startMillis - aheadMillis));
+    learnEarlierStarts(leadInMillis() + aheadMillis);
     seat.lead();
-    open();
+    open(startMillis - aheadMillis);
+    site.timeline.runFor(aheadMillis);
     Roofline roofline =
         state == null ? Roofline.of(site, history) : Roofline.ofNextNight(site, state);
     var gauges = new Gauges(site);
@@ -167,28 +172,42 @@ public final class Night {
         site.timesheet.phases());
   }
 
-  /** Starts the PCs that are there at the job's start, and plans who comes and goes after it. */
-  private void open() {
+  /** The job has begun at 18:00 on each of the days before. It is submitted in so long. */
+  private void learnEarlierStarts(long untilSubmitMillis) {
+    long due = site.seat.loop.wallClock() + untilSubmitMillis + Evening.JOB_START - startMillis;
+    for (int ago = evening.day(); ago > 0; ago--) {
+      site.seat.catalogue().habits.starts.began(due - Duration.ofDays(ago).toMillis());
+    }
+  }
+
+  private long leadInMillis() {
+    return Math.max(LEAD_IN_MILLIS, 2 * Timing.arrivalMillis(site.pcs.size()));
+  }
+
+  /**
+   * Starts the PCs that are there at that time of the day, and plans who comes and goes after it.
+   */
+  private void open(long fromMillis) {
     Timeline timeline = site.timeline;
-    evening.presentAt(startMillis).stream()
+    evening.presentAt(fromMillis).stream()
         .forEach(
             number ->
                 timeline.after(
                     timeline.random().nextLong(WATCH_MILLIS), site.pcs.get(number)::start));
-    timeline.runFor(Math.max(LEAD_IN_MILLIS, 2 * Timing.arrivalMillis(site.pcs.size())));
+    timeline.runFor(leadInMillis());
     for (Evening.Change change : evening.dozes()) {
       NightPc pc = site.pcs.get(change.pc());
       Runnable follow = () -> pc.dozes = change.event().bringsBack();
-      if (change.millis() > startMillis) {
-        timeline.after(change.millis() - startMillis, follow);
+      if (change.millis() > fromMillis) {
+        timeline.after(change.millis() - fromMillis, follow);
       } else {
         follow.run();
       }
     }
     for (Evening.Change change : evening.changes()) {
       NightPc pc = site.pcs.get(change.pc());
-      if (change.millis() > startMillis) {
-        timeline.after(change.millis() - startMillis, () -> pc.undergo(change.event()));
+      if (change.millis() > fromMillis) {
+        timeline.after(change.millis() - fromMillis, () -> pc.undergo(change.event()));
       }
     }
   }

@@ -14,9 +14,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.node.TaskSlots;
+import org.deskfarm.format.policy.OfficePolicy.PolicyKey;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.KeptState;
 import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.PolicySetting;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.WakeCall;
 import org.deskfarm.lab.office.Hardware;
@@ -79,7 +81,13 @@ final class Site implements World {
     seat.state(
         scenario.hardware().premises().links().toBuilder()
             .addAllSettings(scenario.rules().policy().getSettingsList())
+            // The history is put as if over years, in which nobody is called.
+            .addSettings(
+                PolicySetting.newBuilder()
+                    .setKey(PolicyKey.DISK_COPIES.toString())
+                    .setValue("" + scenario.rules().diskCopies(true)))
             .build());
+
     flows = new Flows(timeline);
     costs = new RiskCosts(scenario);
     keys = new ClaimKeys(timeline.random().split());

@@ -37,6 +37,7 @@ import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.TimePassed;
 import org.deskfarm.lab.office.Evening;
+import org.deskfarm.lab.office.Scenario;
 import org.jspecify.annotations.Nullable;
 
 /** Stores every chunk of the history, in the catalogue and on the disks. */
@@ -105,6 +106,11 @@ final class StoredHistory {
 
   /** With a state, also that and the next day's claims. */
   void load(@Nullable KeptState state) {
+    load(state, present);
+  }
+
+  /** {@code opening} are the PCs that the leader will find, some time before the job. */
+  void load(@Nullable KeptState state, BitSet opening) {
     loadHistory();
     seat.restore(state == null ? seat.snapshot() : withNextDay(state));
     TagDigests.forEach(
@@ -113,15 +119,15 @@ final class StoredHistory {
           Leased leased = leases.get(ObjectIds.lease(object));
           leased.tags.set((int) (object - leased.first), digest);
         });
-    logAbsences();
+    logAbsences(opening);
     site.pcs.parallelStream().filter(pc -> pc.stores).forEach(this::fillDisk);
   }
 
   /** Or the leader, which is new, would take them all to have left this moment. */
-  private void logAbsences() {
-    var passed = TimePassed.newBuilder();
+  private void logAbsences(BitSet opening) {
+    var passed = Scenario.wakingSeen().getTimePassed().toBuilder();
     site.pcs.stream()
-        .filter(pc -> !present.get(pc.number))
+        .filter(pc -> !opening.get(pc.number))
         .forEach(pc -> passed.addAway(pc.name()));
     seat.load(StoreRecord.newBuilder().setTimePassed(passed), Duration.ZERO);
   }

@@ -32,12 +32,14 @@ final class ModelCoordinator implements SessionManager.Listener {
   private final Timeline timeline;
   private final Loop loop;
   private final ModelLog log;
+  private final Waker waker;
 
   ModelCoordinator(Timeline timeline, Scenario scenario) {
     this.timeline = timeline;
     loop = new VirtualLoop(timeline);
-    catalogue.holdings.limitDisks(scenario.rules().diskCopies());
+    catalogue.follow(scenario.rules());
     log = new ModelLog(loop, catalogue);
+    var _ = log.apply(Scenario.wakingSeen().build());
     var stillLoop = new StillLoop();
     roster = new SessionManager(stillLoop, log, this);
     roster.announce(
@@ -51,15 +53,16 @@ final class ModelCoordinator implements SessionManager.Listener {
     }
     store = new StoreLeader(loop, catalogue, roster, log);
     ticker = new Ticker(timeline, scenario, store);
+    waker = new Waker(loop, roster, store.forJobs(), List::of);
     if (scenario.rules().wakes()) {
-      keepWaking(new Waker(loop, roster, store.forJobs(), List::of));
+      keepWaking();
     }
   }
 
-  /** For the store's own needs. */
-  private void keepWaking(Waker waker) {
+  /** For the store's own needs, and ahead of the job. */
+  private void keepWaking() {
     waker.tick();
-    timeline.after(Ticker.LONGEST_TICK_MILLIS, () -> keepWaking(waker));
+    timeline.after(Ticker.LONGEST_TICK_MILLIS, this::keepWaking);
   }
 
   /** Throws {@link Refused} as a client would. */
@@ -81,6 +84,7 @@ final class ModelCoordinator implements SessionManager.Listener {
   @Override
   public void joined(Session peer) {
     store.joined(peer);
+    waker.joined(peer.name());
   }
 
   @Override

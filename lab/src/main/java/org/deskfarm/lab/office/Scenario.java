@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.List;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.text.ChunkCutter;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.TimePassed;
 import org.deskfarm.lab.local.Trace;
 
 /**
@@ -153,6 +155,11 @@ public record Scenario(
         nights,
         seed,
         rules);
+  }
+
+  /** An office that wakes PCs is taken to have done so for a night, before its history is put. */
+  public static StoreRecord.Builder wakingSeen() {
+    return StoreRecord.newBuilder().setTimePassed(TimePassed.newBuilder().setWakingSeen(true));
   }
 
   /** Whether it has habits for the store to learn. A trace is timed from the first job. */

@@ -41,6 +41,9 @@ public final class SchedulerContext {
   /** Whether the largest batch of PCs that is being woken has yet to send its first. */
   public boolean waveIsToCome;
 
+  /** Whether all PCs that can be woken have just been, for a job that was due. */
+  public boolean wokenAhead;
+
   /** How many more splits the jobs may look up in this review. */
   public int surveyBudget;
 

@@ -50,6 +50,7 @@ public final class LayoutPlanner {
   private final SchedulerContext context;
   private final SplitIndex index;
   private final Influx influx;
+  private boolean wokenAhead;
   private final long startedAt;
   private @Nullable Boolean waits;
 
@@ -79,6 +80,7 @@ public final class LayoutPlanner {
       waitBegan = now;
       presentAtFirst =
           new OfficePolicy(context.sessionManager.policy()).wakes() ? presence() : Map.of();
+      wokenAhead = context.wokenAhead;
       waits = presentAtFirst.size() > 1 && mayFillUnevenly() && isLong(shuffleBytes);
     } else if (waits && arriving.isEmpty() && now - waitBegan >= UNPROMPTED_MILLIS) {
       presence()
@@ -88,7 +90,11 @@ public final class LayoutPlanner {
                       zone,
                       1000 * (part - presentAtFirst.getOrDefault(zone, part)) / (now - waitBegan)));
     }
-    waits = waits && now - startedAt < WAKING_MILLIS && !influx.waveHasPassed();
+    // With no wave to come, it only watches how fast people leave their desks.
+    waits =
+        waits
+            && now - startedAt < WAKING_MILLIS
+            && (wokenAhead ? arriving.isEmpty() : !influx.waveHasPassed());
     return waits;
   }
 

@@ -158,6 +158,7 @@ public final class JobLeader implements SessionManager.Listener {
     context.times.retain(jobs::unfinished);
     waker.tick();
     context.waveIsToCome = waker.waveIsToCome();
+    context.wokenAhead = waker.wokeAhead();
     answerHeld();
   }
 

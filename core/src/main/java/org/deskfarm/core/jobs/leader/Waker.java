@@ -22,13 +22,14 @@ import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.WakeCall;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Has the PCs that jobs need switched on: first the fewest holders that bring their input into
  * reach, and then as many more as would still find work. Reads, puts and new parity get the PCs
- * that they lack too.
+ * that they lack too. Just before the nightly job is due, all are woken.
  */
 public final class Waker {
   /** A running job, and the objects that it needs and can't reach. It may await every PC. */
@@ -42,6 +43,14 @@ public final class Waker {
 
   /** From a call until the PC works. One that takes longer is taken not to have heard. */
   static final long RISING_MILLIS = 90_000;
+
+  /** Time for a second call, or for a company's thousands to be called and to join. */
+  public static final long AHEAD_MILLIS = 2 * RISING_MILLIS;
+
+  /**
+   * A PC that is called while it is on stays so for five minutes, and one that has woken for two.
+   */
+  private static final long REMINDER_MILLIS = 60_000;
 
   private static final long ROUND_MILLIS = 5_000;
 
@@ -72,7 +81,13 @@ public final class Waker {
   private final ObjectLocations store;
   private final Supplier<List<Appetite>> jobs;
   private final Map<String, Calls> calls = new HashMap<>();
+  private final WakeTrial trial;
   private long roundAt = Long.MIN_VALUE;
+  private long remindAt = Long.MIN_VALUE;
+
+  // When it began to wake PCs for a job that was due, and when it last did.
+  private long aheadSince;
+  private long aheadUntil = Long.MIN_VALUE / 2;
 
   /**
    * The most PCs that lately had their first call in one round, and until when they are awaited.
@@ -91,11 +106,13 @@ public final class Waker {
     this.sessionManager = sessionManager;
     this.store = store;
     this.jobs = jobs;
+    trial = new WakeTrial(loop.now());
   }
 
   /** It has answered, so it may be called at once if it sleeps again. */
-  void joined(String peer) {
+  public void joined(String peer) {
     calls.remove(peer);
+    trial.joined(peer);
     if (wave.contains(peer)) {
       waveAwaitedUntil = Math.min(waveAwaitedUntil, loop.now() + ROUND_MILLIS);
     }
@@ -106,6 +123,11 @@ public final class Waker {
     return loop.now() < waveAwaitedUntil;
   }
 
+  /** Whether all who can be woken have just been, so that a job needn't wait for them. */
+  boolean wokeAhead() {
+    return loop.now() - aheadUntil < RISING_MILLIS && loop.now() - aheadSince >= RISING_MILLIS;
+  }
+
   public void tick() {
     if (loop.now() >= roundAt) {
       roundAt = loop.now() + ROUND_MILLIS;
@@ -113,13 +135,54 @@ public final class Waker {
       boolean wakes = policy.wakesNow() && sessionManager.settled();
       List<Appetite> running = wakes ? jobs.get() : List.of();
       List<Long> awaited = wakes ? store.awaitedObjects() : List.of();
-      if (!wakes || (running.isEmpty() && awaited.isEmpty() && store.writeRefusal().isEmpty())) {
-        calls.clear();
-      } else {
+      boolean ahead = wakes && store.habits().starts.isNear(loop.wallClock(), AHEAD_MILLIS);
+      if (ahead) {
+        keepAllAwake();
+      }
+      if (trial.hasSucceeded(loop.now())) {
+        log.info("PCs wake when they are called");
+        store.sawWaking();
+      }
+      if (wakes
+          && (ahead
+              || !running.isEmpty()
+              || !awaited.isEmpty()
+              || !store.writeRefusal().isEmpty())) {
         calls.values().removeIf(made -> loop.now() - made.lastAt > FORGOTTEN_MILLIS);
-        new Round().play(running, awaited);
+        new Round().play(running, awaited, ahead);
+      } else {
+        calls.clear();
+        if (wakes
+            && trial.mayBegin(loop.now())
+            && store.habits().waking.wantsTrial(loop.wallClock())) {
+          beginTrial();
+        }
       }
     }
+  }
+
+  private void keepAllAwake() {
+    long now = loop.now();
+    aheadSince = now - aheadUntil < RISING_MILLIS ? aheadSince : now;
+    aheadUntil = now;
+    if (now >= remindAt) {
+      remindAt = now + REMINDER_MILLIS;
+      sessionManager
+          .present()
+          .forEach(
+              peer -> peer.order(WakeCall.newBuilder().setPeer(peer.info().getContact()).build()));
+    }
+  }
+
+  private void beginTrial() {
+    List<PeerInfo> sleepers = new ArrayList<>(store.awayPeers());
+    sleepers.removeIf(
+        peer ->
+            !PeerRecord.takesCopies(peer) || sessionManager.isBarred(peer.getContact().getName()));
+    Collections.shuffle(sleepers, loop.random());
+    trial
+        .begin(sleepers, loop.now())
+        .forEach(new WakeRelays(sessionManager.present(), loop.random())::wake);
   }
 
   private final class Round {
@@ -132,7 +195,7 @@ public final class Waker {
     private int risingSlots;
     private int risingDisks;
 
-    void play(List<Appetite> running, List<Long> awaited) {
+    void play(List<Appetite> running, List<Long> awaited, boolean jobIsDue) {
       findSleepers();
       bringIntoReach(
           Stream.concat(running.stream().flatMap(job -> job.missing.stream()), awaited.stream())
@@ -140,10 +203,13 @@ public final class Waker {
       int holders = chosen.size();
       int slots = sessionManager.present().stream().mapToInt(peer -> peer.info().getSlots()).sum();
       double wanted =
-          running.stream()
-              .mapToDouble(job -> job.awaitsAll ? Double.MAX_VALUE : slotsWanted(job.status, slots))
-              .max()
-              .orElse(0);
+          jobIsDue
+              ? Double.MAX_VALUE
+              : running.stream()
+                  .mapToDouble(
+                      job -> job.awaitsAll ? Double.MAX_VALUE : slotsWanted(job.status, slots))
+                  .max()
+                  .orElse(0);
       long disks =
           sessionManager.present().stream()
               .filter(peer -> PeerRecord.takesCopies(peer.info()))

@@ -32,6 +32,7 @@ final class BaseWait {
         job.kept.hasBase()
             && job.winners.reduces().isEmpty()
             && new OfficePolicy(context.sessionManager.policy()).wakes()
+            && !context.wokenAhead
             && context.sessionManager.settled()
             && unheldBytes(job, context)
                     / REBUILT_BYTES_PER_SLOT_MILLI

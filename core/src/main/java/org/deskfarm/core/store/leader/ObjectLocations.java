@@ -6,6 +6,7 @@ import java.util.stream.LongStream;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.store.placement.DepotBooking;
 import org.deskfarm.core.store.repair.TrialCopies;
+import org.deskfarm.core.store.state.AvailabilityHistory;
 import org.deskfarm.core.store.tags.Confirmations;
 import org.deskfarm.format.topology.LinkGauge;
 import org.deskfarm.format.wire.Departure;
@@ -31,6 +32,12 @@ public interface ObjectLocations {
 
   /** The peers that are away and not lost. */
   List<PeerInfo> awayPeers();
+
+  /** What the log has learnt of the office's days. */
+  AvailabilityHistory habits();
+
+  /** Logs that PCs wake when they are called. */
+  void sawWaking();
 
   /** How an absent peer last left, also if that was under an earlier leader. */
   Departure departure(String peer);

@@ -47,7 +47,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
 
   private final Catalogue catalogue;
   private final SessionManager sessionManager;
-  private final Recorder recorder;
+  final Recorder recorder;
   private final Members members;
   private final Depots depots;
   private final Runnable moreCopiesCount;

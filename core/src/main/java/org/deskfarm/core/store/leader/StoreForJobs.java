@@ -15,6 +15,7 @@ import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.placement.Placer;
 import org.deskfarm.core.store.repair.TrialCopies;
+import org.deskfarm.core.store.state.AvailabilityHistory;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ParityGroup;
@@ -24,6 +25,8 @@ import org.deskfarm.format.topology.LinkGauge;
 import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.TimePassed;
 
 /** The leader's store, as the scheduler sees it. */
 final class StoreForJobs implements ObjectLocations {
@@ -105,6 +108,17 @@ final class StoreForJobs implements ObjectLocations {
         .filter(peer -> !peer.lost && !members.here(peer))
         .map(peer -> peer.info)
         .toList();
+  }
+
+  @Override
+  public AvailabilityHistory habits() {
+    return catalogue.habits;
+  }
+
+  @Override
+  public void sawWaking() {
+    var seen = TimePassed.newBuilder().setWakingSeen(true);
+    replicaReports.recorder.append(StoreRecord.newBuilder().setTimePassed(seen), () -> {});
   }
 
   @Override

@@ -40,6 +40,9 @@ public final class AvailabilityHistory {
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
+  public final JobStarts starts = new JobStarts();
+  public final WakingRecord waking = new WakingRecord();
+
   private final StoreClock clock;
   private final Peers peers;
   private final double[] workByHour = new double[24];
@@ -55,8 +58,23 @@ public final class AvailabilityHistory {
     return peer.missedUsually > USUALLY_AWAY;
   }
 
+  /** Whether it has been there for at least half of the jobs' work so far, today's included. */
+  public boolean attends(PeerRecord peer) {
+    double today = workToday == 0 ? peer.missedUsually : peer.missedToday / workToday;
+    return peer.missedUsually + DAY_WEIGHT * (today - peer.missedUsually) <= UNKNOWN;
+  }
+
   public static boolean staysByDay(PeerRecord peer) {
     return peer.presentByDay > 0.5;
+  }
+
+  /** The same, as far as one working day can show it. */
+  public static boolean mayStayByDay(PeerRecord peer) {
+    return peer.presentByDay > 0.25;
+  }
+
+  public static boolean isMoreOftenThereByDay(PeerRecord peer, PeerRecord than) {
+    return peer.presentByDay > than.presentByDay;
   }
 
   /** Whether much of the work is done in this hour. True while no job has ever run. */
@@ -98,9 +116,11 @@ public final class AvailabilityHistory {
           .all()
           .forEach(peer -> peer.presentByDay += weight * ((peer.away ? 0 : 1) - peer.presentByDay));
     }
+    int hour = hourAt(clock.date);
+    starts.note(clock.date, bytesBeingRead, peers.members(), busyHour(hour) || busyHour(hour + 1));
     double work = (double) millis * bytesBeingRead;
     if (work > 0) {
-      workByHour[hourAt(clock.date)] += work;
+      workByHour[hour] += work;
       workToday += work;
       peers.all().forEach(peer -> peer.missedToday += peer.away ? work : 0);
     }
@@ -109,13 +129,15 @@ public final class AvailabilityHistory {
         peer.missedUsually += DAY_WEIGHT * (peer.missedToday / workToday - peer.missedUsually);
         peer.missedToday = 0;
       }
-      Arrays.setAll(workByHour, hour -> workByHour[hour] * (1 - DAY_WEIGHT));
+      Arrays.setAll(workByHour, each -> workByHour[each] * (1 - DAY_WEIGHT));
       workToday = 0;
     }
   }
 
   void save(Snapshot.Writer out) {
     var fact = HabitsFact.newBuilder().addAllWorkByHour(DoubleArrayList.wrap(workByHour));
+    starts.save(fact);
+    waking.save(fact);
     out.add(StoreFact.newBuilder().setHabits(fact.setWorkToday(workToday).addAllRead(reads)));
   }
 
@@ -123,6 +145,8 @@ public final class AvailabilityHistory {
     HabitsFact fact = in.next().getHabits();
     Arrays.setAll(workByHour, fact::getWorkByHour);
     workToday = fact.getWorkToday();
+    starts.load(fact);
+    waking.load(fact);
     reads.addAll(fact.getReadList());
   }
 

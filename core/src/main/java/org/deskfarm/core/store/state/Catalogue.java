@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.ClockFact;
 import org.deskfarm.format.wire.Manifest;
@@ -97,6 +98,12 @@ public final class Catalogue implements JobStorage {
     holdings.recovered();
     trash.hold();
     holdings.eras.newEdition(random.nextLong());
+  }
+
+  /** The policy is kept elsewhere, so a restored catalogue must be told it again. */
+  public void follow(OfficePolicy policy) {
+    habits.waking.follow(policy);
+    holdings.limitDisks(habits.waking.diskLimit());
   }
 
   public Departures departures() {
@@ -468,6 +475,9 @@ public final class Catalogue implements JobStorage {
     peers.timePassed(passed).forEach(holdings::lose);
     habits.timePassed(passed.getMillis(), objects.pinnedBytes());
     habits.read(passed.getReadList());
+    if (habits.waking.timePassed(clock.date, passed.getWakingSeen())) {
+      holdings.limitDisks(habits.waking.diskLimit());
+    }
     if (holdings.deferred.pending()) {
       holdings.deferred.step();
     } else {

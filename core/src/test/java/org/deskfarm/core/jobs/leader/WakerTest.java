@@ -3,12 +3,14 @@ package org.deskfarm.core.jobs.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
+import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.topology.Tier;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Locate;
@@ -231,6 +233,58 @@ class WakerTest {
     assertThat(office.place(chunk).getFirst()).hasSize(3);
   }
 
+  @Test
+  void allAreWokenAndKeptAwakeJustBeforeAJobThatIsDueAndOnlyThen() {
+    jobRuns = false;
+    long due = office.loop.wallClock() + 600_000;
+    for (int ago = 2; ago > 0; ago--) {
+      office.catalogue.habits.starts.began(due - Duration.ofDays(ago).toMillis());
+    }
+    office.peers.subList(0, 3).forEach(FakePeer::leave);
+    office.run(600_000 - Waker.AHEAD_MILLIS - 5_000);
+    assertThat(called()).isEmpty();
+
+    office.run(Waker.AHEAD_MILLIS);
+    assertThat(called()).containsAll(office.peers.stream().map(peer -> peer.name).toList());
+    assertThat(office.peers.subList(3, 24)).allMatch(peer -> peer.woke.contains(peer.name));
+    assertThat(waker.wokeAhead()).isTrue();
+
+    office.run(600_000);
+    int calls = called().size();
+    office.run(3_600_000);
+    assertThat(called()).hasSize(calls);
+    assertThat(waker.wokeAhead()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, true",
+    "false, false, false",
+    "false, true, false",
+    "true, true, false"
+  })
+  void wakingIsSeenToWorkOnlyIfTheCalledComeAndTheOthersDoNot(
+      boolean calledCome, boolean othersCome, boolean seen) {
+    jobRuns = false;
+    office.run(10_000);
+    List<FakePeer> sleepers = office.peers.subList(0, 12);
+    sleepers.forEach(FakePeer::leave);
+    for (int minutes = 0; called().isEmpty(); minutes++) {
+      assertThat(minutes).isLessThanOrEqualTo(60);
+      office.run(60_000);
+    }
+
+    for (FakePeer sleeper : sleepers) {
+      if (called().contains(sleeper.name) ? calledCome : othersCome) {
+        sleeper.join();
+        waker.joined(sleeper.name);
+      }
+    }
+    office.run(Waker.RISING_MILLIS + 10_000);
+
+    assertThat(office.catalogue.holdings.diskLimit()).isEqualTo(seen ? 4.25 : 6);
+  }
+
   private long putAndLoseSightOfAChunk() {
     jobRuns = false;
     long id = office.put("/claims", 12).getFirst();
@@ -250,7 +304,9 @@ class WakerTest {
 
   private void wake(boolean on) {
     var setting = PolicySetting.newBuilder().setKey("wake").setValue("" + on);
-    office.term.sessionManager.announce(Policy.newBuilder().addSettings(setting).build());
+    Policy policy = Policy.newBuilder().addSettings(setting).build();
+    office.term.sessionManager.announce(policy);
+    office.catalogue.follow(new OfficePolicy(policy));
   }
 
   private List<Long> missing() {

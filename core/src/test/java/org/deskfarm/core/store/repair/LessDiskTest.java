@@ -2,10 +2,12 @@ package org.deskfarm.core.store.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
+import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Remove;
@@ -20,15 +22,35 @@ class LessDiskTest {
   private static final int CHUNKS = 64;
 
   @ParameterizedTest
-  @CsvSource({"wake=false, 6", "wake=true, 4.25", "wake=true disk_copies=6, 6"})
-  void theLimitFollowsFromWakingUnlessItIsSet(String settings, double limit) {
+  @CsvSource({
+    "wake=false, 6, 6",
+    "wake=true, 6, 4.25",
+    "wake=true disk_copies=6, 6, 6",
+    "disk_copies=5, 5, 5"
+  })
+  void theLimitFallsWhileWakingIsSeenToWorkUnlessItIsSet(
+      String settings, double before, double after) {
     var policy = Policy.newBuilder();
     for (String setting : settings.split(" ", -1)) {
       String[] parts = setting.split("=", 2);
       policy.addSettingsBuilder().setKey(parts[0]).setValue(parts[1]);
     }
 
-    assertThat(new OfficePolicy(policy.build()).diskCopies()).isEqualTo(limit);
+    var office = new FakeOffice(4, 1);
+    office.catalogue.follow(new OfficePolicy(policy.build()));
+    assertThat(office.catalogue.holdings.diskLimit()).isEqualTo(before);
+
+    office.leader().sawWaking();
+    office.run(100);
+    Catalogue restored = Catalogue.restore(office.catalogue.snapshot());
+    restored.follow(new OfficePolicy(policy.build()));
+    assertThat(office.catalogue.holdings.diskLimit())
+        .isEqualTo(after)
+        .isEqualTo(restored.holdings.diskLimit());
+
+    office.loop.wallClockError = Duration.ofDays(31).toMillis();
+    office.run(20_000);
+    assertThat(office.catalogue.holdings.diskLimit()).isEqualTo(before);
   }
 
   @Test
