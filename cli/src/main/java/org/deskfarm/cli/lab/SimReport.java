@@ -20,12 +20,15 @@ final class SimReport {
   static String line(int night, Day day) {
     return String.format(
         Locale.ROOT,
-        "night %d: %s, held back by %s; %.2f copies; %s in the background",
+        "night %d: %s, held back by %s; %.2f copies; %s in the background; fullest disk %s; %s of"
+            + " the history in reach at noon",
         night,
         day.onTime() ? hours(day.jobHours()) : "missed",
         day.bottleneck().words,
         day.copies(),
-        Units.bytes(day.backgroundBytes()));
+        Units.bytes(day.backgroundBytes()),
+        Units.percent(day.fullestDisk()),
+        share(day.noon().history()));
   }
 
   static JsonObject json(OfficeForecast forecast) {

@@ -42,6 +42,7 @@ final class StoragePc extends DiskOrders implements Link {
   private boolean woken;
   private boolean present;
   private boolean couldBeWoken;
+  private long keptAwakeAt;
   private long session;
   private long reports;
 
@@ -130,6 +131,15 @@ final class StoragePc extends DiskOrders implements Link {
   void beWoken(boolean value) {
     woken = value;
     settle();
+  }
+
+  /** A PC that has been woken stays on while it serves or takes copies. */
+  private void stayAwake() {
+    long now = office.timeline.millis();
+    if (present && now - keptAwakeAt >= Clock.MINUTE) {
+      keptAwakeAt = now;
+      answerCall();
+    }
   }
 
   private void answerCall() {
@@ -244,6 +254,8 @@ final class StoragePc extends DiskOrders implements Link {
     } else {
       sources.add(office.holder(order.getSources(0).getName(), object.getId()));
     }
+    stayAwake();
+    sources.forEach(StoragePc::stayAwake);
     long paced = object.getSize() * 1_000 / order.getBytesPerSecond();
     boolean summed = order.getDeliveriesCount() == 0;
     long millis = Math.max(paced, office.cabling.carry(sources, this, object.getSize(), summed));

@@ -7,10 +7,14 @@ import it.unimi.dsi.fastutil.longs.LongArraySet;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.deskfarm.core.store.state.AvailabilityHistory;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.ObjectPurpose;
@@ -25,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says which peers should have less: those that miss the jobs, those with crowded disks, and those
- * that were given much of one group's parity while few others were present.
+ * that were given much of one group's parity while few others were present. While a zone has a disk
+ * that is far emptier than its others, as a new one is, so should all those above its mean.
  */
 public final class Balance {
   /** A disk is crowded if it is half again as full as the mean, by a margin within these. */
@@ -35,14 +40,25 @@ public final class Balance {
 
   private static final long SURVEY_MILLIS = Duration.ofMinutes(2).toMillis();
 
-  /** The part that a crowded disk gives up is drawn afresh this often. */
-  private static final long DRAW_MILLIS = Duration.ofDays(1).toMillis();
+  /** The part that a disk gives up shrinks as it goes, so one draw takes it only halfway. */
+  private static final long DRAW_MILLIS = Duration.ofMinutes(10).toMillis();
 
   private final ObjectTable table;
   private final Peers peers;
+  private final AvailabilityHistory habits;
   private final Members members;
   private final BitSet shunned = new BitSet();
   private final BitSet crowded = new BitSet();
+
+  /** Those that were below their zone's mean by the margin, until they are within half of it. */
+  private final BitSet empty = new BitSet();
+
+  /** The mean of each zone that has one of those present. */
+  private final Map<String, Double> fillingZones = new HashMap<>();
+
+  /** Those that have a PC present which could relieve a crowded one. */
+  private final Set<String> relievingZones = new HashSet<>();
+
   private final Map<String, Integer> welcomingByZone = new TreeMap<>();
 
   /** For each of several sites that has a fast link, how many PCs present have room for more. */
@@ -57,6 +73,7 @@ public final class Balance {
   Balance(Catalogue catalogue, Members members) {
     table = catalogue.objects;
     peers = catalogue.peers;
+    habits = catalogue.habits;
     this.members = members;
   }
 
@@ -70,24 +87,51 @@ public final class Balance {
     if (now >= surveyAt) {
       survey(now, present);
     } else {
-      updateMeanFill(present);
+      meanFill = meanFill(present);
     }
+    reviewEmpty(present);
     welcomingByZone.clear();
+    relievingZones.clear();
     roomySites.clear();
     for (Member member : present) {
-      if (hasRoom(member)
-          && member.peer.stays()
-          && members.takesData(member)
-          && !members.zones.isOutpost(member.floor())) {
+      if (hasRoom(member) && isOpen(member)) {
         String zone = members.zones.of(member.floor());
         if (welcomes(member)) {
           welcomingByZone.merge(zone, 1, Integer::sum);
+        }
+        if (relieves(member)) {
+          relievingZones.add(zone);
         }
         if (members.zones.areSites() && !members.zones.isNarrow(zone)) {
           roomySites.merge(zone, 1, Integer::sum);
         }
       }
     }
+  }
+
+  private boolean isOpen(Member member) {
+    return member.peer.stays()
+        && members.takesData(member)
+        && !members.zones.isOutpost(member.floor());
+  }
+
+  /** Within each zone, since one may rightly hold less than another. */
+  private void reviewEmpty(List<Member> present) {
+    fillingZones.clear();
+    present.stream()
+        .filter(member -> isOpen(member) && habits.attends(member.peer))
+        .collect(Collectors.groupingBy(member -> members.zones.of(member.floor())))
+        .forEach(
+            (zone, disks) -> {
+              double mean = meanFill(disks);
+              for (Member member : disks) {
+                int number = member.peer.number;
+                empty.set(number, fill(member) < mean - margin(mean) / (empty.get(number) ? 2 : 1));
+                if (empty.get(number) && relieves(member)) {
+                  fillingZones.put(zone, mean);
+                }
+              }
+            });
   }
 
   /**
@@ -166,13 +210,13 @@ public final class Balance {
       // The store would pile up on a few PCs, and lose more in spread than it gained.
       shunned.clear();
     }
-    updateMeanFill(present);
+    meanFill = meanFill(present);
     unwelcoming = (int) present.stream().filter(member -> !welcomes(member)).count();
     crowded.clear();
     present.forEach(member -> crowded.set(member.peer.number, fill(member) > meanFill + margin()));
   }
 
-  private void updateMeanFill(List<Member> present) {
+  private double meanFill(List<Member> present) {
     double used = 0;
     double room = 0;
     for (Member member : present) {
@@ -181,7 +225,7 @@ public final class Balance {
         room += room(member.session.disk());
       }
     }
-    meanFill = room == 0 ? 1 : used / room;
+    return room == 0 ? 1 : used / room;
   }
 
   /** Whether new copies should go elsewhere, if they can. */
@@ -226,26 +270,78 @@ public final class Balance {
     return holders;
   }
 
-  /** A crowded disk gives up a random part of what it has: enough to bring it to the mean. */
   public boolean misplaced(long id, PeerRecord holder) {
-    if (shareFilledBefore(id, id, holder) || lopsided(id, holder)) {
-      return true;
+    return isUnwanted(id, holder) || sheds(id, holder);
+  }
+
+  /**
+   * Whether a disk gives this up to even the disks out: a random part, enough to reach the mean.
+   */
+  public boolean sheds(long id, PeerRecord holder) {
+    Member member =
+        crowded.get(holder.number) || !fillingZones.isEmpty() ? members.reconciled(holder) : null;
+    if (member == null) {
+      return false;
     }
-    // A site that keeps later hours than the others must still have its share.
-    boolean missesJobs =
-        shunned(holder)
-            && (!members.zones.areSites()
-                || welcomingByZone.containsKey(members.zones.of(holder.floor())));
-    Member member = crowded.get(holder.number) ? members.reconciled(holder) : null;
-    double fill = member == null ? 0 : fill(member);
-    if (fill <= meanFill + margin()) {
-      return missesJobs;
-    }
+    double fill = fill(member);
+    double mean =
+        isCrowded(member)
+            ? meanFill
+            : fillingZones.getOrDefault(members.zones.of(holder.floor()), fill);
     double dice = (ObjectIds.hash(ObjectIds.hash(id + draw) + holder.number) >>> 32) / 0x1p32;
-    // Parity on a peer that stays by day is what keeps its group in reach then.
-    boolean leaves =
-        table.kind(id) != ObjectPurpose.PARITY || !AvailabilityHistory.staysByDay(holder);
-    return missesJobs || (leaves && dice * fill > meanFill);
+    return dice * fill > mean && !keepsInReachByDay(id, holder);
+  }
+
+  /** That is what parity does on a peer that stays by day, and one copy of a put's chunk. */
+  private boolean keepsInReachByDay(long id, PeerRecord holder) {
+    return AvailabilityHistory.mayStayByDay(holder)
+        && switch (table.kind(id)) {
+          case PARITY -> true;
+          case PUT ->
+              !table.anyHolder(
+                  id, other -> AvailabilityHistory.isMoreOftenThereByDay(other, holder));
+          default -> false;
+        };
+  }
+
+  /**
+   * Where a misplaced copy may go. One that only evens disks out stays in its site, and one that
+   * only makes way for an empty disk goes to no other.
+   */
+  public Predicate<Member> homesFor(long id, List<PeerRecord> holders) {
+    Predicate<Member> homes = _ -> false;
+    for (PeerRecord holder : holders) {
+      Predicate<Member> near = member -> members.zones.same(member.floor(), holder.floor());
+      if (isUnwanted(id, holder)) {
+        return this::welcomes;
+      } else if (sheds(id, holder) && !isCrowded(requireNonNull(members.reconciled(holder)))) {
+        homes = homes.or(near.and(member -> empty.get(member.peer.number)));
+      } else if (sheds(id, holder)) {
+        homes = members.zones.areSites() ? homes.or(near) : _ -> true;
+      }
+    }
+    return homes.and(this::relieves);
+  }
+
+  /** A copy is no better off on an emptier disk that is away when the jobs run. */
+  private boolean relieves(Member member) {
+    return welcomes(member) && habits.attends(member.peer);
+  }
+
+  private boolean isCrowded(Member member) {
+    return crowded.get(member.peer.number)
+        && fill(member) > meanFill + margin()
+        && (!members.zones.areSites() || relievingZones.contains(members.zones.of(member.floor())));
+  }
+
+  /** However full the holder's disk is. */
+  private boolean isUnwanted(long id, PeerRecord holder) {
+    // A site that keeps later hours than the others must still have its share.
+    return shareFilledBefore(id, id, holder)
+        || lopsided(id, holder)
+        || (shunned(holder)
+            && (!members.zones.areSites()
+                || welcomingByZone.containsKey(members.zones.of(holder.floor()))));
   }
 
   /**
@@ -284,7 +380,11 @@ public final class Balance {
   }
 
   private double margin() {
-    return Math.clamp(meanFill / 2, LEAST_CROWDING, CROWDING);
+    return margin(meanFill);
+  }
+
+  private static double margin(double mean) {
+    return Math.clamp(mean / 2, LEAST_CROWDING, CROWDING);
   }
 
   private boolean shunned(PeerRecord peer) {

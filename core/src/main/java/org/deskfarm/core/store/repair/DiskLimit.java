@@ -67,7 +67,8 @@ final class DiskLimit {
     return catalogue.holdings.diskLimit() < RedundancyPolicy.DISK_LIMIT;
   }
 
-  boolean allowsCopy(long id, Need need, Demand demand) {
+  /** {@code replacing}: a present holder will give its copy up at once. */
+  boolean allowsCopy(long id, Need need, Demand demand, boolean replacing) {
     // A lower limit thins the layout instead of leaving it half built. Nor does it hold back the
     // few results that are read by day.
     boolean forMorning = need == Need.THIN_COVER && demand == Demand.RESULT;
@@ -77,7 +78,7 @@ final class DiskLimit {
       // The room that map output leaves unused would be gone when its job ends.
       return false;
     }
-    if (need == Need.MOVE && lowered(catalogue) && !groupMayMove(id)) {
+    if (need == Need.MOVE && !replacing && lowered(catalogue) && !groupMayMove(id)) {
       return false;
     }
     // A full list of holders drops the one that has been away longest, or one that is draining.

@@ -108,6 +108,7 @@ public final class PendingRepairs {
     member.acquired();
     monitor.trials.end(id, TrialCopies.Finding.COPIED, loop.now());
     forgetFailures(id);
+    transfer.repairTask.then.run();
     monitor.inspect(id);
     for (Transfer delivery : deliveriesOf(transfer)) {
       loop.after(DELIVERY_PATIENCE_MILLIS, () -> giveUp(delivery));

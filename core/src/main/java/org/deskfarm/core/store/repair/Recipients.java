@@ -81,7 +81,7 @@ final class Recipients {
     if (need == Need.MOVE) {
       eligible =
           eligible
-              .and(placer.balance::welcomes)
+              .and(placer.balance.homesFor(id, table.holders(id)))
               .and(
                   other ->
                       !table.heldBy(id, other.peer) && !placer.balance.hasItsShare(id, other.peer));

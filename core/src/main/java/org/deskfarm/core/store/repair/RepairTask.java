@@ -27,6 +27,9 @@ final class RepairTask {
   /** What it is computed from. Empty if it is copied. */
   final List<Locator.Source> terms;
 
+  /** Runs once the log has the copy. */
+  Runnable then = () -> {};
+
   private final ObjectTable table;
   private final Locator locator;
   private final List<Member> holders;

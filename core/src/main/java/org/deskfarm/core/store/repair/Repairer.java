@@ -86,6 +86,7 @@ public final class Repairer {
   public final DecommissionCheck decommissions;
   public final AwaitedObjects awaited;
   private final Evictor evictor;
+  private final Mover mover;
   private final Demands demands;
   private final DiskLimit diskLimit;
 
@@ -133,6 +134,7 @@ public final class Repairer {
     parityAudit = new ParityAudit(recorder, seals);
     audit = new CopyAudit(loop, table, members, verifier, parityAudit);
     trimmer = new Trimmer(loop, catalogue, tags, verifier, reconcilers);
+    mover = new Mover(catalogue, members, placer.balance, trimmer, underway, reconcilers);
     var groupChecks = new GroupChecks(table, verifier);
     regrouper = new Regrouper(catalogue, groupChecks);
     decommissions = new DecommissionCheck(loop, catalogue, members, locator, verifier, tags);
@@ -339,7 +341,10 @@ public final class Repairer {
                 && table.kind(id) == ObjectPurpose.PUT
                 && !demands.apartFromJobs(id).byDay());
     boolean rationed = rescue && mostlyAway() && (unwanted || need == Need.COVERED_LAST_COPY);
-    if ((!required && !diskLimit.allowsCopy(id, need, demand))
+    List<Member> makingWay = need == Need.MOVE ? mover.makingWay(id) : List.of();
+    // Any other move would heap copies on the few who are there.
+    if ((need == Need.MOVE && makingWay.isEmpty() && mostlyAway())
+        || (!required && !diskLimit.allowsCopy(id, need, demand, !makingWay.isEmpty()))
         || (need == Need.THIN_COVER && rebuildsSuffice(id))
         || (rationed && !mayRescueUnwanted())) {
       return Outcome.NOT_POSSIBLE;
@@ -361,10 +366,11 @@ public final class Repairer {
       underway.forgetFailures(id);
       return Outcome.NOT_POSSIBLE;
     }
-    if (!recipients.ready(target, id, need)) {
+    if (!recipients.ready(target, id, need)
+        || (!makingWay.isEmpty() && !trimmer.hasTime(List.of(target.peer)))) {
       return Outcome.MUST_WAIT;
     }
-    Outcome outcome = order(id, need, target);
+    Outcome outcome = order(id, need, target, makingWay);
     if (outcome == Outcome.STARTED && rationed) {
       rescuedWhileMostlyAway += table.size(id);
     }
@@ -391,8 +397,11 @@ public final class Repairer {
         != Health.Cover.BARE;
   }
 
-  private Outcome order(long id, Need need, Member target) {
+  private Outcome order(long id, Need need, Member target, List<Member> makingWay) {
     var repairTask = new RepairTask(table, locator, id, target);
+    if (!makingWay.isEmpty()) {
+      repairTask.then = () -> mover.finish(id, makingWay, target);
+    }
     List<Budget.Flow> reads = repairTask.flows();
     // Its last holder has just gone, and a reader can rebuild it at the same cost if need be.
     boolean tooLate = need == Need.COVERED_LAST_COPY && !repairTask.terms.isEmpty();
@@ -472,7 +481,7 @@ public final class Repairer {
               && shuffling
               && sinceLull < YIELD_MILLIS
               && protectionCanWait();
-      case MOVE -> sinceLull > 0 || mostlyAway();
+      case MOVE -> sinceLull > 0;
     };
   }
 

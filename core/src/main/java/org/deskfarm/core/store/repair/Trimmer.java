@@ -46,7 +46,17 @@ public final class Trimmer {
    * not to be.
    */
   void trim(Member holder, long id, List<PeerRecord> keepers, Runnable done) {
-    List<Member> readers = verifier.among(keepers, COPIES);
+    trim(holder, id, keepers, verifier.among(keepers, COPIES), done);
+  }
+
+  /** The same for a copy that another has just been made to stand in for. Only that one is read. */
+  void replace(Member holder, long id, List<PeerRecord> keepers, Member standIn, Runnable done) {
+    trim(holder, id, keepers, List.of(standIn), done);
+  }
+
+  private void trim(
+      Member holder, long id, List<PeerRecord> keepers, List<Member> readers, Runnable done) {
+    int tagged = verifier.among(keepers, COPIES).size();
     Consumer<LongSet> relayed =
         untagged -> {
           if (!untagged.isEmpty()) {
@@ -64,7 +74,7 @@ public final class Trimmer {
           if (!sound) {
             done.run();
           } else if (catalogue.objects.contains(id) && catalogue.objects.kind(id).isTagged()) {
-            relay.toHolders(LongList.of(id), List.of(holder), readers.size(), relayed);
+            relay.toHolders(LongList.of(id), List.of(holder), tagged, relayed);
           } else {
             relayed.accept(LongSet.of());
           }

@@ -3,7 +3,10 @@ package org.deskfarm.core.store.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.core.store.leader.StoreLeader;
@@ -117,6 +120,74 @@ class AvailabilityHistoryTest {
     office.orders.clear();
     office.run(SETTLING);
     assertThat(office.acquires()).isEmpty();
+  }
+
+  @Test
+  void oneNewPeerGetsItsShareThoughNoDiskIsCrowded() {
+    var office = new FakeOffice(16, 4);
+    office.peers.forEach(peer -> peer.diskBytes = 100 * FakeOffice.CHUNK_BYTES);
+    List<Long> ids = office.putProtected("/claims", 96);
+    int copies = office.copiesOnDisks();
+    office.add(1);
+    FakePeer newcomer = office.peers.getLast();
+    newcomer.diskBytes = 100 * FakeOffice.CHUNK_BYTES;
+
+    office.run(HOUR / 2);
+
+    assertThat(newcomer.disk).hasSizeBetween(copies / 17 * 2 / 3, copies / 17 + 3);
+    assertThat(office.copiesOnDisks()).isEqualTo(copies);
+    assertThat(ids)
+        .allMatch(
+            id ->
+                office.holders(id).stream().filter(peer -> peer.floor().equals("low")).count()
+                    == 2);
+    office.orders.clear();
+    office.run(HOUR / 2);
+    assertThat(office.acquires()).isEmpty();
+  }
+
+  /**
+   * As after a put by day: half of the few that took it are off at night, and most of the others.
+   */
+  @Test
+  void aCrowdedDiskIsRelievedWhileMostAreAwayAndNoObjectEverHasFewerCopiesPresent() {
+    var office = new FakeOffice(32, 4);
+    office.catalogue.holdings.limitDisks(4.25);
+    office.peers.forEach(peer -> peer.diskBytes = 100 * FakeOffice.CHUNK_BYTES);
+    Predicate<FakePeer> byDay = peer -> office.peers.indexOf(peer) % 16 < 4;
+    office.peers.stream().filter(byDay.negate()).forEach(FakePeer::leave);
+    office.run(2_000);
+    List<Long> ids = office.put("/claims", 96);
+    office.run(SETTLING);
+    office.peers.forEach(
+        peer -> {
+          if (office.peers.indexOf(peer) % 16 >= 12) {
+            peer.join();
+          }
+        });
+    List<FakePeer> crowded = office.peers.stream().filter(byDay).toList();
+    crowded.getFirst().leave();
+    crowded.getLast().leave();
+    Map<Long, Long> present = new HashMap<>();
+
+    for (int second = 0; second < 1_800; second++) {
+      office.run(1_000);
+      for (long id : ids) {
+        long now = office.holders(id).stream().filter(peer -> peer.up).count();
+        assertThat(now).isGreaterThanOrEqualTo(present.computeIfAbsent(id, _ -> now));
+        assertThat(office.holders(id)).hasSizeGreaterThanOrEqualTo(3);
+      }
+    }
+
+    double mean =
+        office.peers.stream()
+            .filter(peer -> peer.up)
+            .mapToInt(peer -> peer.disk.size())
+            .average()
+            .orElseThrow();
+    assertThat(crowded)
+        .filteredOn(peer -> peer.up)
+        .allMatch(peer -> peer.disk.size() <= 1.5 * mean + 1);
   }
 
   @Test
