@@ -39,6 +39,12 @@ public final class DepotBooking {
   /** A floor that has too few depots is looked at again after this many milliseconds for each. */
   private static final double REVIEW_MILLIS_PER_PEER = 0.5;
 
+  /**
+   * PCs that are too few for a third of the copies may take this much each, for their switches'
+   * sake.
+   */
+  private static final double OVERLOAD_BYTES = 1e9;
+
   /** One floor's depots. The first two are a pair, and so on. */
   private static final class Floor {
     final List<Member> depots = new ArrayList<>();
@@ -46,6 +52,9 @@ public final class DepotBooking {
     int wanted;
     long bytesEach;
     long reviewAt = Long.MIN_VALUE;
+
+    /** Its writers are told of no switches, or a few PCs would take a copy of every run. */
+    boolean asOneSwitch;
 
     int pairs() {
       return Math.ceilDiv(depots.size(), 2);
@@ -61,6 +70,7 @@ public final class DepotBooking {
     List<Member> paired = List.of();
     List<Member> extras = List.of();
     boolean large;
+    boolean asOneSwitch;
     List<Entry> sent = List.of();
 
     Deal(int turn) {
@@ -125,11 +135,12 @@ public final class DepotBooking {
     if (entries.stream().filter(each -> !isShort(each)).count() > COPIES) {
       entries.removeIf(this::isShort);
     }
-    if (!entries.equals(deal.sent)) {
+    if (!entries.equals(deal.sent) || deal.asOneSwitch != floor.asOneSwitch) {
       deal.sent = entries;
+      deal.asOneSwitch = floor.asOneSwitch;
       var list = DepotList.newBuilder().setJob(job).setFloor(floorName);
-      list.setWriter(describe(entry(writer, 0)));
-      entries.forEach(each -> list.addDepots(describe(each)));
+      list.setWriter(describe(entry(writer, 0), floor));
+      entries.forEach(each -> list.addDepots(describe(each, floor)));
       session.order(StoreOrder.newBuilder().setDepots(list).build());
     }
   }
@@ -158,6 +169,7 @@ public final class DepotBooking {
     }
     floor.wanted = grows ? wanted : floor.wanted;
     floor.reviewAt = loop.now() + (long) (members.reconciledOn(floorName) * REVIEW_MILLIS_PER_PEER);
+    floor.asOneSwitch = hasTooFewOffItsLargestSwitch(floorName, bytes);
     List<Member> depots = floor.depots;
     if (depots.size() >= floor.wanted && depots.stream().allMatch(Depots::takesRuns)) {
       return;
@@ -191,6 +203,15 @@ public final class DepotBooking {
       // Or some writers would have few left, and others all of theirs.
       depots.removeIf(depot -> !Depots.takesRuns(depot));
     }
+  }
+
+  private boolean hasTooFewOffItsLargestSwitch(String floorName, double bytes) {
+    List<Member> takers = all.candidates(floorName);
+    var spread = new Spread(takers.stream().map(each -> each.peer).toList());
+    int others =
+        takers.size()
+            - takers.stream().mapToInt(each -> spread.onSwitch(each.peer)).max().orElse(0);
+    return (COPIES + 1) * others < takers.size() && bytes > OVERLOAD_BYTES * others;
   }
 
   /** The best first: with room, and with least to do for other jobs. */
@@ -318,11 +339,11 @@ public final class DepotBooking {
     return new Entry(member, pair, Long.highestOneBit(member.freeBytes()));
   }
 
-  private static Depot describe(Entry entry) {
+  private static Depot describe(Entry entry, Floor floor) {
     return Depot.newBuilder()
         .setContact(entry.member.contact())
         .setMachine(entry.member.peer.placeKeys().machine())
-        .setNetworkSwitch(entry.member.peer.placeKeys().networkSwitch())
+        .setNetworkSwitch(floor.asOneSwitch ? 0 : entry.member.peer.placeKeys().networkSwitch())
         .setPair(entry.pair)
         .setRoom(entry.room)
         .build();
