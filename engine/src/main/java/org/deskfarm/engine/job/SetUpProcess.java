@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.deskfarm.engine.isolation.JobCode;
 import org.deskfarm.engine.isolation.TaskJvm;
@@ -25,12 +27,36 @@ public final class SetUpProcess {
   private record Question(String className, Map<String, String> parameters)
       implements Serializable {}
 
-  private record Answer(ByteString jarDigest, Question question, long nanos, JobShape shape) {}
+  private record Asked(ByteString jarDigest, Question question) {}
 
   /** A set-up may read the clock, so its answer is good for little longer than it takes. */
   private static final long FRESH_NANOS = 1_000_000_000;
 
-  private static volatile @Nullable Answer last;
+  private static final Map<Asked, Recent> RECENT = new ConcurrentHashMap<>();
+
+  /** More JVMs than cores only delay each other, until no submit of a burst gets through. */
+  private static final Semaphore TURNS =
+      new Semaphore(Runtime.getRuntime().availableProcessors(), true);
+
+  /** Those who ask while it is being found wait for that answer. */
+  private static final class Recent {
+    private volatile @Nullable JobShape shape;
+    private volatile long nanos;
+
+    boolean isStale(long now) {
+      return shape != null && now - nanos > FRESH_NANOS;
+    }
+
+    synchronized JobShape get(Path jar, Question question) throws IOException, InvalidJobException {
+      JobShape known = shape;
+      if (known == null) {
+        known = shape(jar, question.className, question.parameters, JobInspector.Provider.NOTHING);
+        nanos = System.nanoTime();
+        shape = known;
+      }
+      return known;
+    }
+  }
 
   private SetUpProcess() {}
 
@@ -38,17 +64,14 @@ public final class SetUpProcess {
   static JobShape recentShape(Path jar, String className, Map<String, String> parameters)
       throws IOException, InvalidJobException {
     var digest = ByteString.copyFrom(Digests.sha256().digest(Files.readAllBytes(jar)));
-    var question = new Question(className, Map.copyOf(parameters));
-    Answer answer = last;
-    if (answer == null
-        || !answer.jarDigest.equals(digest)
-        || !answer.question.equals(question)
-        || System.nanoTime() - answer.nanos > FRESH_NANOS) {
-      JobShape shape = shape(jar, className, parameters, JobInspector.Provider.NOTHING);
-      answer = new Answer(digest, question, System.nanoTime(), shape);
-      last = answer;
+    var asked = new Asked(digest, new Question(className, Map.copyOf(parameters)));
+    RECENT.values().removeIf(each -> each.isStale(System.nanoTime()));
+    try {
+      return RECENT.computeIfAbsent(asked, _ -> new Recent()).get(jar, asked.question);
+    } catch (IOException | InvalidJobException e) {
+      RECENT.remove(asked);
+      throw e;
     }
-    return answer.shape;
   }
 
   static JobShape shape(
@@ -59,7 +82,13 @@ public final class SetUpProcess {
       Path working = Files.createDirectory(TaskJvm.workingFolder(folder));
       Files.copy(jar, working.resolve(JAR));
       files.provide(working);
-      int status = ask(folder, new Question(className, Map.copyOf(parameters)));
+      int status;
+      TURNS.acquireUninterruptibly();
+      try {
+        status = ask(folder, new Question(className, Map.copyOf(parameters)));
+      } finally {
+        TURNS.release();
+      }
       if (!Files.exists(folder.resolve(ANSWER))) {
         throw new InvalidJobException(
             "Setting up %s ended its process with status %d: it called System.exit or crashed."

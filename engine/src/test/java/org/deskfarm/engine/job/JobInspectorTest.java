@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.deskfarm.engine.JobJars;
 import org.deskfarm.engine.isolation.JobCode;
 import org.deskfarm.format.wire.RecordKind;
@@ -71,6 +76,31 @@ class JobInspectorTest {
   @BeforeAll
   static void buildJar() throws Exception {
     jar = JobJars.build(folder, SOURCE);
+  }
+
+  @Test
+  void aBurstOfSubmitsStartsFewProcesses() throws Exception {
+    Set<Long> started = new HashSet<>();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<JobShape>> shapes =
+          IntStream.range(0, 30)
+              .mapToObj(
+                  at ->
+                      threads.submit(
+                          () ->
+                              SetUpProcess.recentShape(
+                                  jar, "acme.Jobs$Totals", Map.of("limit", "" + at % 2))))
+              .toList();
+      while (!shapes.stream().allMatch(Future::isDone)) {
+        ProcessHandle.current()
+            .children()
+            .filter(child -> child.info().commandLine().orElse("").contains("deskfarm-set-up-"))
+            .forEach(child -> started.add(child.pid()));
+        Thread.sleep(10);
+      }
+      assertThat(shapes).allMatch(each -> each.resultNow().hasReducer());
+    }
+    assertThat(started).hasSizeBetween(1, 6);
   }
 
   @Test
