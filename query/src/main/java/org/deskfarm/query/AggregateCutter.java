@@ -75,15 +75,18 @@ final class AggregateCutter {
     boolean repeatsASet =
         aggregate.getSetsList().stream().distinct().count() < aggregate.getSetsCount();
     List<NamedCall> calls = NamedCall.of(totals, aggregate.getCallsList());
+    boolean plain = aggregate.getSetsCount() == 0 && groupings.isEmpty();
+    if (chain.stepwise() && !plain && (parts.size() < totals.size() || repeatsASet)) {
+      return setBySet(chain.measure(rows), calls);
+    }
+    long shared = calls.stream().filter(each -> canShare(chain, each.call())).count();
     if (!rows.partitioning().groups(keys)
-        && aggregate.getSetsCount() == 0
-        && groupings.isEmpty()
-        && parts.size() < totals.size()
-        && parts.size() + calls.stream().filter(each -> Percentiles.canShare(each.call())).count()
-            == totals.size()) {
+        && plain
+        && shared > 0
+        && (chain.stepwise() || parts.size() + shared == totals.size())) {
       rows = chain.sized(rows);
       if (HotKeys.anyOverflows(chain, rows, keys)) {
-        return withPercentiles(rows, calls);
+        return callByCall(rows, calls);
       }
     }
     List<PlanColumn> together = common;
@@ -106,22 +109,97 @@ final class AggregateCutter {
         .select(keys, PlanColumns.both(totals, groupings), values, groupBySets());
   }
 
-  private Relation withPercentiles(Relation rows, List<NamedCall> calls)
-      throws UncommittedException {
+  /** Whether it has no partial total, and yet many tasks can share one of its groups. */
+  static boolean canShare(StageChain chain, PlanExpression call) {
+    if (!call.getDistinct()) {
+      return Percentiles.canShare(call);
+    }
+    PlanExpression ofAll = call.toBuilder().clearDistinct().build();
+    return chain.stepwise()
+        && ((call.getArgumentsCount() == 1
+                && PartialTotal.of(ofAll, PlanColumn.getDefaultInstance()).isPresent())
+            || Percentiles.canShare(ofAll));
+  }
+
+  private Relation callByCall(Relation rows, List<NamedCall> calls) throws UncommittedException {
     Map<PlanExpression, List<NamedCall>> byValues = new LinkedHashMap<>();
     List<NamedCall> others = new ArrayList<>();
     for (NamedCall each : calls) {
-      (Percentiles.canShare(each.call())
+      (canShare(chain, each.call())
               ? byValues.computeIfAbsent(Percentiles.counted(each.call()), _ -> new ArrayList<>())
               : others)
           .add(each);
     }
     Relation result = others.isEmpty() ? null : totals(chain, rows, keys, others);
     for (var each : byValues.entrySet()) {
-      Relation more = new Percentiles(chain, keys, each.getKey()).cut(rows, each.getValue());
+      Relation more =
+          each.getKey().getDistinct()
+              ? ofDistinct(rows, each.getKey(), each.getValue())
+              : new Percentiles(chain, keys, each.getKey()).cut(rows, each.getValue());
       result = result == null ? more : JoinCutter.lookUp(chain, more, keys, result);
     }
     return requireNonNull(result);
+  }
+
+  /** For calls on the distinct values that this counts. */
+  private Relation ofDistinct(Relation rows, PlanExpression counted, List<NamedCall> calls)
+      throws UncommittedException {
+    PlanColumn value = chain.column(counted.getArguments(0).getType());
+    String text = ExpressionPrinter.print(counted.getArguments(0));
+    String wanted =
+        counted.hasFilter()
+            ? "if(%s, %s, NULL)".formatted(ExpressionPrinter.print(counted.getFilter()), text)
+            : text;
+    Relation values = rows.select(keys, List.of(value), List.of(wanted), "");
+    List<NamedCall> plain =
+        calls.stream()
+            .map(
+                each ->
+                    new NamedCall(
+                        each.column(),
+                        each.call().toBuilder()
+                            .clearDistinct()
+                            .clearFilter()
+                            .setArguments(0, PlanExpressions.of(value))
+                            .build()))
+            .toList();
+    return totals(
+        chain, SetCutter.distinct(chain, values, values.columns(), List.of()), keys, plain);
+  }
+
+  /** Otherwise one task would hold all the groups that agree in the keys that every set has. */
+  private Relation setBySet(Relation rows, List<NamedCall> calls) throws UncommittedException {
+    List<List<PlanColumn>> sets =
+        aggregate.getSetsCount() == 0
+            ? List.of(keys)
+            : aggregate.getSetsList().stream().map(this::columns).toList();
+    List<Relation> ofSets = new ArrayList<>();
+    for (List<PlanColumn> set : sets) {
+      Stream<String> ofKeys =
+          keys.stream()
+              .map(
+                  key ->
+                      set.contains(key)
+                          ? ExpressionPrinter.name(key)
+                          : ExpressionPrinter.cast("NULL", key.getType()));
+      Stream<String> leftOut =
+          aggregate.getGroupingsList().stream()
+              .map(
+                  grouping ->
+                      columns(grouping).stream()
+                              .mapToLong(key -> set.contains(key) ? 0 : 1)
+                              .reduce(0, (bits, bit) -> 2 * bits + bit)
+                          + "::BIGINT");
+      ofSets.add(
+          totals(chain, rows, set, calls)
+              .select(
+                  totals,
+                  PlanColumns.both(keys, groupings),
+                  Stream.concat(ofKeys, leftOut).toList(),
+                  "")
+              .lying(Partitioning.ANYWHERE));
+    }
+    return SetCutter.union(chain, ofSets);
   }
 
   private Relation inTwoSteps(Relation rows, List<PartialTotal> parts) throws UncommittedException {

@@ -79,7 +79,7 @@ public final class Cutter {
   }
 
   private void visit(int node) {
-    chain.enter(node);
+    chain.enter(node, steps.repeats(node));
     try {
       Relation rows = cut(node, needed.above(node)).keep(needed.above(node));
       rows = rows.lying(rows.partitioning().withoutTemporaries());
@@ -98,8 +98,8 @@ public final class Cutter {
     PlanNode node = plan.getNodes(place);
     return switch (node.getKindCase()) {
       case SCAN -> LeafRelations.scan(plan, node, wanted);
-      case VALUES -> LeafRelations.values(node.getMadeList(), print(node.getValues()));
-      case SERIES -> LeafRelations.series(node, plan.getLimits());
+      case VALUES -> values(node);
+      case SERIES -> chain.apart(LeafRelations.series(node, plan.getLimits()));
       case COMPUTE -> compute(input(place, 0), node, node.getCompute(), wanted);
       case REUSE ->
           compute(input(place, 0), node, node.getReuse(), wanted)
@@ -111,19 +111,41 @@ public final class Cutter {
       case WINDOW ->
           new WindowCutter(chain, node.getWindow().getItems(0).getOver().getPartitionList())
               .cut(
-                  input(place, 0),
+                  onlyNumbers(node) ? input(place, 0) : heldInput(place, 0),
                   NamedCall.of(node.getMadeList(), node.getWindow().getItemsList()));
-      case AGGREGATE -> new AggregateCutter(chain, node).cut(input(place, 0), nextKeys(place));
-      case DISTINCT -> distinct(node.getDistinct(), input(place, 0));
+      case AGGREGATE -> new AggregateCutter(chain, node).cut(heldInput(place, 0), nextKeys(place));
+      case DISTINCT ->
+          SetCutter.distinct(
+              chain,
+              heldInput(place, 0),
+              node.getDistinct().getKeysList(),
+              node.getDistinct().getOrderList());
       case JOIN ->
           new JoinCutter(chain, node.getJoin(), node.getMadeList())
               .cut(inputIfCut(place, 0), inputIfCut(place, 1));
       case SET_OPERATION -> SetCutter.cut(chain, node, inputs(place));
-      case LIMIT -> SortCutter.limit(chain, node.getLimit(), input(place, 0));
+      case LIMIT -> SortCutter.limit(chain, node.getLimit(), heldInput(place, 0));
       case WORKING_TABLE -> RecursionCutter.workingTable(node);
       case RECURSION -> new RecursionCutter(chain, plan, steps).cut(node, this::rowsOf);
       case KIND_NOT_SET -> throw new IllegalArgumentException("a plan's node is of no known kind");
     };
+  }
+
+  private Relation values(PlanNode node) throws UncommittedException {
+    Relation rows = LeafRelations.values(node.getMadeList(), print(node.getValues()));
+    return node.getValues().getItemsCount() > node.getMadeCount() ? chain.apart(rows) : rows;
+  }
+
+  /**
+   * WITH ORDINALITY numbers a constant list's rows as they come, so they must not be stored first.
+   */
+  private static boolean onlyNumbers(PlanNode window) {
+    return window.getWindow().getItemsList().stream()
+        .allMatch(
+            call ->
+                call.getFunction().equals("row_number")
+                    && call.getOver().getOrderCount() == 0
+                    && call.getOver().getPartitionCount() == 0);
   }
 
   /** The keys of the next node to group this one's rows, if only rows' own values come between. */
@@ -155,15 +177,6 @@ public final class Cutter {
             .toList());
   }
 
-  private Relation distinct(PlanNode.Distinct distinct, Relation input)
-      throws UncommittedException {
-    List<PlanColumn> keys = distinct.getKeysList();
-    String on = "DISTINCT ON (" + ExpressionPrinter.names(keys) + ") ";
-    String order = ExpressionPrinter.orderBy(distinct.getOrderList());
-    Relation first = input.choose(on, order);
-    return input.partitioning().groups(keys) ? first : chain.group(first, keys).choose(on, order);
-  }
-
   private void answer(Relation root) throws UncommittedException {
     Relation rows =
         plan.getOrderCount() == 0 ? root : SortCutter.intoRanges(chain, plan.getOrderList(), root);
@@ -179,9 +192,14 @@ public final class Cutter {
   private List<Relation> inputs(int reader) throws UncommittedException {
     List<Relation> inputs = new ArrayList<>();
     for (int number = 0; number < plan.getNodes(reader).getInputsCount(); number++) {
-      inputs.add(input(reader, number));
+      inputs.add(heldInput(reader, number));
     }
     return inputs;
+  }
+
+  /** For a node that holds rows in memory. */
+  private Relation heldInput(int reader, int number) throws UncommittedException {
+    return chain.apart(input(reader, number));
   }
 
   private Relation input(int reader, int number) throws UncommittedException {

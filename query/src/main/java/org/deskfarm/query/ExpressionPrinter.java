@@ -3,9 +3,11 @@ package org.deskfarm.query;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.format.wire.PlanExpression.Form;
 import org.deskfarm.format.wire.PlanExpression.FrameEdge;
 import org.deskfarm.format.wire.PlanExpression.Over;
 import org.deskfarm.format.wire.SortKey;
@@ -14,11 +16,41 @@ import org.deskfarm.format.wire.SqlType.Kind;
 
 /** Prints expressions as SQL. Each value is cast to the plan's type, so a task binds it alike. */
 public final class ExpressionPrinter {
+  private static final Pattern NAME = Pattern.compile("[cx]\\d+");
+
+  /**
+   * The values of a longer IN are printed as one text, since each task would bind them one by one.
+   */
+  private static final int LONG_LIST = 500;
+
+  private static final String SEPARATOR = "\037";
+
   private ExpressionPrinter() {}
 
   public static String print(PlanExpression expression) {
-    List<String> arguments =
-        expression.getArgumentsList().stream().map(ExpressionPrinter::print).toList();
+    return print(expression, true);
+  }
+
+  /** For a place that may take no subquery. */
+  static String printInline(PlanExpression expression) {
+    return print(expression, false);
+  }
+
+  private static String print(PlanExpression expression, boolean subqueries) {
+    Form form = expression.getForm();
+    List<PlanExpression> parts = expression.getArgumentsList();
+    if (subqueries && (form == Form.IN || form == Form.NOT_IN) && isLongList(parts)) {
+      String values =
+          parts.stream().skip(1).map(PlanExpression::getConstant).collect(joining(SEPARATOR));
+      String each = "unnest(string_split(%s, '%s'))".formatted(SqlText.literal(values), SEPARATOR);
+      return "(%s%s IN (SELECT %s))"
+          .formatted(
+              print(parts.getFirst()),
+              form == Form.IN ? "" : " NOT",
+              cast(each, parts.getFirst().getType()));
+    }
+    boolean inside = subqueries && form != Form.LAMBDA && form != Form.TRY;
+    List<String> arguments = parts.stream().map(each -> print(each, inside)).toList();
     return switch (expression.getKindCase()) {
       case COLUMN -> name(expression.getColumn());
       case CONSTANT -> cast(SqlText.literal(expression.getConstant()), expression.getType());
@@ -29,6 +61,17 @@ public final class ExpressionPrinter {
     };
   }
 
+  private static boolean isLongList(List<PlanExpression> parts) {
+    return parts.size() > LONG_LIST
+        && parts.stream()
+            .skip(1)
+            .allMatch(
+                each ->
+                    each.hasConstant()
+                        && each.getType().equals(parts.getFirst().getType())
+                        && !each.getConstant().contains(SEPARATOR));
+  }
+
   /** The cutter's own columns have negative ids. */
   private static String name(int id) {
     WorkBudget.spend(2);
@@ -37,6 +80,10 @@ public final class ExpressionPrinter {
 
   static String name(PlanColumn column) {
     return name(column.getId());
+  }
+
+  static boolean isName(String value) {
+    return NAME.matcher(value).matches();
   }
 
   static String names(List<PlanColumn> columns) {

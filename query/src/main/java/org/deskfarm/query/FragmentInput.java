@@ -14,7 +14,13 @@ sealed interface FragmentInput {
    *
    * @param partitions as in {@code SqlProgram}
    * @param keys as in {@code SqlFragment}
+   * @param divisible as in {@code SqlSource}
    */
-  record Exchanged(SelectText map, List<SqlColumn> columns, int partitions, List<Integer> keys)
+  record Exchanged(
+      SelectText map,
+      List<SqlColumn> columns,
+      int partitions,
+      List<Integer> keys,
+      boolean divisible)
       implements FragmentInput {}
 }

@@ -18,8 +18,11 @@ public final class FragmentSettings {
     return List.of(
         "SET TimeZone = 'UTC'",
         "SET Calendar = 'gregorian'",
-        // DuckDB takes a source for one row, and would compare every pair in an ASOF JOIN.
+        // A source's rows are only guessed, and few would have it compare every pair in an ASOF
+        // JOIN.
         "SET asof_loop_join_threshold = 0",
+        // From so many ranges on, a join by BETWEEN is quicker if it sorts by both ends.
+        "SET merge_join_threshold = 100",
         "SET VARIABLE others = (SELECT string_agg(name) FROM duckdb_optimizers() WHERE name NOT IN"
             + " ('"
             + passes.strip().replaceAll("\\s+", "', '")

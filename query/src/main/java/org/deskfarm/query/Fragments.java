@@ -44,7 +44,7 @@ public final class Fragments {
   public static SqlFragment busiestKey(SqlFragment map) {
     String key =
         map.getKeysList().stream()
-            .map(place -> "coalesce(c" + place + "::VARCHAR, 'NULL')")
+            .map(place -> "coalesce(left(c" + place + "::VARCHAR, 200), 'NULL')")
             .collect(joining(" || ', ' || "));
     return SqlFragment.newBuilder()
         .setSelect("SELECT count(*), approx_top_k(" + key + ", 10)[1] FROM source(0)" + alias(map))

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.PlanColumn;
+import org.deskfarm.format.wire.PlanNode.Comparison;
 import org.deskfarm.format.wire.PlanNode.Join;
 import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.query.StageChain.UncommittedException;
@@ -27,10 +28,8 @@ record HotKeys(Relation lanes) {
   /** A task can sort so many tasks' worth, with room to spare. */
   private static final int TASKS_THAT_FIT = 8;
 
-  // The sample is drawn from stretches of each chunk, which hold so many rows in all.
-  private static final long LEAST_SAMPLED_ROWS = 1_000_000;
-  private static final long SAMPLED_ROWS_PER_TASK = 10_000;
-  private static final int THINNEST = 64;
+  /** Where there is no second try. */
+  private static final int MEASURED_TASKS_THAT_FIT = 2;
 
   static Optional<HotKeys> find(StageChain chain, Relation rows, List<PlanColumn> keys)
       throws UncommittedException {
@@ -40,18 +39,8 @@ record HotKeys(Relation lanes) {
   /** Whether the rows of some key, or all rows if there are no keys, may not fit in one task. */
   static boolean anyOverflows(StageChain chain, Relation rows, List<PlanColumn> keys)
       throws UncommittedException {
-    return find(chain, rows, keys, TASKS_THAT_FIT).isPresent();
-  }
-
-  /** Of some columns of a relation with a ceiling, under other names. */
-  static RowSample sample(
-      StageChain chain, Relation rows, List<PlanColumn> columns, List<PlanColumn> names) {
-    int tasks = LeafRelations.partitions(rows.mostBytes(), chain.limits());
-    long sampled = Math.max(LEAST_SAMPLED_ROWS, SAMPLED_ROWS_PER_TASK * tasks);
-    Relation some =
-        rows.thinned(Math.clamp(requireNonNull(rows.ceiling()).rows() / sampled, 1, THINNEST));
-    return RowSample.of(
-        some.project(names, columns.stream().map(ExpressionPrinter::name).toList()), tasks);
+    return find(chain, rows, keys, chain.stepwise() ? MEASURED_TASKS_THAT_FIT : TASKS_THAT_FIT)
+        .isPresent();
   }
 
   /** Those with at least so many tasks' worth of rows. */
@@ -59,14 +48,16 @@ record HotKeys(Relation lanes) {
       StageChain chain, Relation rows, List<PlanColumn> keys, int tasks)
       throws UncommittedException {
     if (!rows.isRepeatable()
-        || LeafRelations.partitions(rows.mostBytes(), chain.limits()) < LEAST_TASKS) {
+        || LeafRelations.partitions(rows.mostBytes(), chain.limits())
+            < (chain.stepwise() ? MEASURED_TASKS_THAT_FIT + 1 : LEAST_TASKS)) {
       return Optional.empty();
     }
     List<PlanColumn> own =
         IntStream.range(0, keys.size())
             .mapToObj(at -> keys.get(at).toBuilder().setId(LANES.getId() - 1 - at).build())
             .toList();
-    RowSample sample = sample(chain, rows, keys, own);
+    RowSample sample =
+        RowSample.of(chain, rows, own, keys.stream().map(ExpressionPrinter::name).toList());
     Relation lanes =
         chain.store(
             chain
@@ -81,19 +72,20 @@ record HotKeys(Relation lanes) {
         : Optional.of(new HotKeys(lanes));
   }
 
-  /** By their hashes, so that a map that runs again deals them alike. */
-  Relation deal(Relation rows, List<PlanColumn> keys) {
-    return withLane(
-        rows,
-        keys,
-        DEALT,
-        "CAST(hash("
-            + ExpressionPrinter.names(rows.columns())
-            + ") >> 1 AS BIGINT) % coalesce(x3, 1)");
+  static Comparison sameLane(boolean dealLeft) {
+    return Comparison.newBuilder()
+        .setLeft(dealLeft ? DEALT : COPIED)
+        .setOperator(PlanExpressions.NOT_DISTINCT)
+        .setRight(dealLeft ? COPIED : DEALT)
+        .build();
   }
 
-  Relation copy(Relation rows, List<PlanColumn> keys) {
-    return withLane(rows, keys, COPIED, "unnest(range(coalesce(x3, 1)))");
+  /** Rows are dealt by their hashes, so that a map that runs again deals them alike. */
+  Relation withLanes(Relation rows, List<PlanColumn> keys, boolean dealt) {
+    String hash = "CAST(hash(" + ExpressionPrinter.names(rows.columns()) + ") >> 1 AS BIGINT)";
+    return dealt
+        ? withLane(rows, keys, DEALT, hash + " % coalesce(x3, 1)")
+        : withLane(rows, keys, COPIED, "unnest(range(coalesce(x3, 1)))");
   }
 
   private Relation withLane(Relation rows, List<PlanColumn> keys, PlanColumn lane, String value) {

@@ -25,15 +25,18 @@ final class JoinCutter {
     this.chain = chain;
     this.join = join;
     this.mark = mark;
+    keys = keys(join);
+  }
+
+  static List<Comparison> keys(Join join) {
     // A value that is not IN the right side gives NULL if any row there is NULL, whatever its key.
-    keys =
-        join.getComparisonsList().stream()
-            .filter(JoinPrinter::isEquality)
-            .filter(
-                each ->
-                    join.getType() != Join.Type.MARK
-                        || each.getOperator().equals(PlanExpressions.NOT_DISTINCT))
-            .toList();
+    return join.getComparisonsList().stream()
+        .filter(JoinPrinter::isEquality)
+        .filter(
+            each ->
+                join.getType() != Join.Type.MARK
+                    || each.getOperator().equals(PlanExpressions.NOT_DISTINCT))
+        .toList();
   }
 
   /** A left join on some columns and the first of some others, in which NULL equals NULL. */
@@ -52,12 +55,8 @@ final class JoinCutter {
   static Relation lookUp(StageChain chain, Relation rows, List<PlanColumn> keys, Relation found)
       throws UncommittedException {
     List<PlanColumn> own = keys.stream().map(key -> chain.column(key.getType())).toList();
-    Relation right =
-        found
-            .compute(own, keys.stream().map(ExpressionPrinter::name).toList())
-            .keep(PlanColumns.among(keys).negate());
     return new JoinCutter(chain, onEqual(keys, own).build(), List.of())
-        .cut(Optional.of(rows), Optional.of(right))
+        .cut(Optional.of(rows), Optional.of(found.renamed(keys, own)))
         .keep(PlanColumns.among(own).negate());
   }
 
@@ -66,6 +65,12 @@ final class JoinCutter {
    * tables of a star are filtered at once.
    */
   Relation cut(Optional<Relation> left, Optional<Relation> right) throws UncommittedException {
+    if (chain.stepwise()) {
+      return new StepwiseJoin(chain, join, mark)
+          .cut(
+              left.orElseThrow(UncommittedException::new),
+              right.orElseThrow(UncommittedException::new));
+    }
     Relation build = (join.getBuildLeft() ? left : right).orElseThrow(UncommittedException::new);
     if (!build.isSingle() && !build.isReduce()) {
       build = chain.measure(build);
@@ -117,17 +122,13 @@ final class JoinCutter {
     return join.getType() == Join.Type.INNER && !join.getAsof();
   }
 
-  private Relation ofLargeSides(Relation left, Relation right) throws UncommittedException {
+  Relation ofLargeSides(Relation left, Relation right) throws UncommittedException {
     if (!keys.isEmpty()) {
       return left.isSmall() && join.getType() != Join.Type.FULL
           ? shuffled(left, matching(right, left), keys)
           : spread(left, right);
     }
-    if (join.getType() == Join.Type.MARK
-        && join.getConditionsCount() == 0
-        && join.getComparisonsCount() == 1
-        && JoinPrinter.isEquality(join.getComparisons(0))
-        && join.getComparisons(0).getLeft().getType().getMembersCount() == 0) {
+    if (isPlainIn()) {
       return largeIn(left, right);
     }
     if (maySendLeft(join) && join.getBuildLeft()) {
@@ -139,6 +140,15 @@ final class JoinCutter {
     return inPlace(chain.gather(left), chain.gather(right));
   }
 
+  boolean isPlainIn() {
+    return keys.isEmpty()
+        && join.getType() == Join.Type.MARK
+        && join.getConditionsCount() == 0
+        && join.getComparisonsCount() == 1
+        && JoinPrinter.isEquality(join.getComparisons(0))
+        && join.getComparisons(0).getLeft().getType().getMembersCount() == 0;
+  }
+
   /** Copying a row to several lanes is sound just where broadcasting it would be. */
   private Relation spread(Relation left, Relation right) throws UncommittedException {
     boolean dealLeft = !join.getBuildLeft();
@@ -147,7 +157,7 @@ final class JoinCutter {
             ? HotKeys.find(chain, dealLeft ? left : right, side(keys, dealLeft))
             : Optional.empty();
     Optional<KeyFilter> filter =
-        (dealLeft ? !preservesLeft() : maySendRight(join))
+        (dealLeft ? !preservesLeft(join) : maySendRight(join))
             ? KeyFilter.of(
                 chain, dealLeft ? right : left, side(keys, !dealLeft), dealLeft ? left : right)
             : Optional.empty();
@@ -161,22 +171,19 @@ final class JoinCutter {
   }
 
   /** Whether a left row that has no match still gives a row. */
-  private boolean preservesLeft() {
+  static boolean preservesLeft(Join join) {
     return join.getType() != Join.Type.INNER && join.getType() != Join.Type.SEMI;
   }
 
   private Relation inLanes(Relation left, Relation right, HotKeys hot) throws UncommittedException {
     boolean dealLeft = !join.getBuildLeft();
-    var lane =
-        Comparison.newBuilder()
-            .setLeft(dealLeft ? HotKeys.DEALT : HotKeys.COPIED)
-            .setOperator(PlanExpressions.NOT_DISTINCT)
-            .setRight(dealLeft ? HotKeys.COPIED : HotKeys.DEALT);
-    var inLanes = new JoinCutter(chain, join.toBuilder().addComparisons(0, lane).build(), mark);
+    var inLanes =
+        new JoinCutter(
+            chain, join.toBuilder().addComparisons(0, HotKeys.sameLane(dealLeft)).build(), mark);
     return inLanes
         .shuffled(
-            dealLeft ? hot.deal(left, side(keys, true)) : hot.copy(left, side(keys, true)),
-            dealLeft ? hot.copy(right, side(keys, false)) : hot.deal(right, side(keys, false)),
+            hot.withLanes(left, side(keys, true), dealLeft),
+            hot.withLanes(right, side(keys, false), !dealLeft),
             inLanes.keys)
         .lying(Partitioning.ANYWHERE);
   }
@@ -196,7 +203,7 @@ final class JoinCutter {
   }
 
   /** Cuts IN by its key after all, and tells each task what the whole right side is like. */
-  private Relation largeIn(Relation left, Relation right) throws UncommittedException {
+  Relation largeIn(Relation left, Relation right) throws UncommittedException {
     Comparison key = join.getComparisons(0);
     // NULL if there are no rows.
     List<PlanColumn> hasNull = List.of(PlanColumns.temporary(1, Kind.BOOLEAN));
@@ -228,7 +235,7 @@ final class JoinCutter {
         rightStays ? right : chain.shuffle(right, side(by, false)));
   }
 
-  private Relation inPlace(Relation left, Relation right) {
+  Relation inPlace(Relation left, Relation right) {
     // A side that is padded with NULLs no longer lies by its keys, and a FULL join pads both.
     Partitioning lying =
         join.getType() == Join.Type.FULL && !left.isSingle()
@@ -247,7 +254,7 @@ final class JoinCutter {
         left.partitioning());
   }
 
-  private Relation sendingLeft(Relation left, Relation right) {
+  Relation sendingLeft(Relation left, Relation right) {
     return joined(
         join.toBuilder().setBuildLeft(true).build(),
         left,
@@ -284,7 +291,7 @@ final class JoinCutter {
     return rows.partitioning().places(side(keys, isLeft));
   }
 
-  private static List<PlanColumn> side(List<Comparison> comparisons, boolean left) {
+  static List<PlanColumn> side(List<Comparison> comparisons, boolean left) {
     return comparisons.stream().map(each -> left ? each.getLeft() : each.getRight()).toList();
   }
 }

@@ -41,7 +41,7 @@ final class JoinPrinter {
                                     key(join, each, Comparison::getLeft),
                                     each.getOperator(),
                                     key(join, each, Comparison::getRight))),
-                join.getConditionsList().stream().map(ExpressionPrinter::print))
+                join.getConditionsList().stream().map(ExpressionPrinter::printInline))
             .toList();
     SelectText sides =
         mirrored == null

@@ -43,7 +43,7 @@ record KeyFilter(Relation hashes) {
   }
 
   Relation apply(Relation rows, List<PlanColumn> keys) {
-    FragmentInput all = hashes.broadcast().inputs().getFirst();
+    FragmentInput all = hashes.whole();
     List<SelectText> branches =
         rows.branches().stream()
             .map(each -> each.select("*", " WHERE ").then(SelectText.mayBeIn(hash(keys), all)))

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanExpression;
@@ -90,8 +91,7 @@ final class LaneWindows {
 
   /** From those of all the lanes, what each must be told. */
   Relation carriedOn(Relation lanes) {
-    return lanes.select(
-        List.of(lane), List.copyOf(carried.values()), List.copyOf(carried.keySet()), "");
+    return lanes.select(keys(), List.copyOf(carried.values()), List.copyOf(carried.keySet()), "");
   }
 
   Relation withinLanes(Relation rows) {
@@ -122,15 +122,7 @@ final class LaneWindows {
               .replace("K", call.getArguments(0).getConstant());
       case "min" -> "least(" + own(call) + ", " + before("min", total) + ")";
       case "max" -> "greatest(" + own(call) + ", " + before("max", total) + ")";
-      case "avg" ->
-          "CAST(%s AS DOUBLE) / nullif(%s, 0)"
-              .formatted(
-                  value(
-                      call.toBuilder()
-                          .setFunction("sum")
-                          .setType(sumOf(call.getArguments(0).getType()))
-                          .build()),
-                  value(call.toBuilder().setFunction("count").setType(COUNT).build()));
+      case "avg" -> average(call, this::value);
       default -> added(call, total);
     };
   }
@@ -166,7 +158,7 @@ final class LaneWindows {
   private String own(PlanExpression call) {
     PlanExpression.Builder inLane = call.toBuilder();
     inLane.getOverBuilder().clearPartition().addAllPartition(keys());
-    return named(within, inLane.build());
+    return chain.named(within, inLane.build()).name();
   }
 
   private String before(String function, PlanExpression total) {
@@ -174,26 +166,26 @@ final class LaneWindows {
         function,
         total,
         " ORDER BY "
-            + named(totals, PlanExpressions.call("any_value", place.getType(), place))
+            + ExpressionPrinter.name(lane)
             + " ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING");
   }
 
   private String overLanes(String function, PlanExpression total, String frame) {
     String by = partition.isEmpty() ? "" : "PARTITION BY " + ExpressionPrinter.names(partition);
-    String value = function + "(" + named(totals, total) + ") OVER (" + by + frame + ")";
+    String value =
+        function + "(" + chain.named(totals, total).name() + ") OVER (" + by + frame + ")";
     return ExpressionPrinter.name(
         carried.computeIfAbsent(
             ExpressionPrinter.cast(value, total.getType()), _ -> chain.column(total.getType())));
   }
 
-  private String named(List<NamedCall> calls, PlanExpression call) {
-    for (NamedCall each : calls) {
-      if (each.call().equals(call)) {
-        return each.name();
-      }
-    }
-    calls.add(chain.named(call));
-    return calls.getLast().name();
+  /** From the values of a sum and a count. */
+  static String average(PlanExpression call, Function<PlanExpression, String> value) {
+    SqlType sum = sumOf(call.getArguments(0).getType());
+    return "CAST(%s AS DOUBLE) / nullif(%s, 0)"
+        .formatted(
+            value.apply(call.toBuilder().setFunction("sum").setType(sum).build()),
+            value.apply(call.toBuilder().setFunction("count").setType(COUNT).build()));
   }
 
   private static SqlType sumOf(SqlType type) {

@@ -29,7 +29,10 @@ final class LeafRelations {
 
   static Relation stored(SqlSource source, List<PlanColumn> columns, Relation.Ceiling ceiling) {
     return new Relation(
-        List.of(SelectText.reading(new FragmentInput.Stored(source), columns)),
+        List.of(
+            SelectText.reading(
+                new FragmentInput.Stored(source.toBuilder().setRows(ceiling.rows()).build()),
+                columns)),
         columns,
         source.getBroadcast() ? Partitioning.SINGLE : Partitioning.ANYWHERE,
         ceiling);
@@ -41,6 +44,7 @@ final class LeafRelations {
     // A broadcast is read whole.
     boolean small =
         smallBytes > 0
+            && !plan.getLimits().getStepwise()
             && !table.getScattered()
             && table.getSkippedBytes() == 0
             && bytes(table, table.getColumnsList()) <= smallBytes;
@@ -59,7 +63,8 @@ final class LeafRelations {
             (long) (unskipped(table) * table.getRows()),
             readBytes(table, source.getColumnsList()),
             small,
-            false);
+            false,
+            true);
     Relation rows = stored(source.build(), columns, ceiling);
     return columns.isEmpty() ? rows.project(List.of(), List.of()) : rows;
   }
@@ -82,7 +87,8 @@ final class LeafRelations {
                       "SELECT * FROM (VALUES ",
                       ") t(" + ExpressionPrinter.names(columns) + ")"));
     }
-    var ceiling = new Relation.Ceiling(cells.size() / columns.size(), select.length(), true, false);
+    var ceiling =
+        new Relation.Ceiling(cells.size() / columns.size(), select.length(), true, false, true);
     return new Relation(List.of(SelectText.of(select)), columns, Partitioning.SINGLE, ceiling);
   }
 
@@ -100,7 +106,7 @@ final class LeafRelations {
                     "SELECT * FROM range(" + (partitions == 1 ? count : partitions) + ") t(x1)")),
             index,
             Partitioning.SINGLE,
-            new Relation.Ceiling(count, bytes, bytes <= limits.getBroadcastBytes(), false));
+            new Relation.Ceiling(count, bytes, bytes <= limits.getBroadcastBytes(), false, true));
     if (partitions > 1) {
       long stretch = Math.ceilDiv(count, partitions);
       String place = "x1 * " + stretch + " + x2";

@@ -54,7 +54,8 @@ final class RecursionCutter {
         outside.put(place, nodes.at(place));
       }
     }
-    Relation first = SetCutter.operand(nodes.at(node.getInputs(0)), node, recursion.getOperands(0));
+    Relation first =
+        SetCutter.operand(chain.apart(nodes.at(node.getInputs(0))), node, recursion.getOperands(0));
     Relation next =
         SetCutter.operand(
             steps.repeats(last) ? nodes.at(last) : held(last, nodes.at(last)),

@@ -27,8 +27,9 @@ record Relation(
    *
    * @param small enough to broadcast
    * @param filtered the rows that are left may be far fewer
+   * @param guessed their values may be far longer
    */
-  record Ceiling(long rows, long bytes, boolean small, boolean filtered) {}
+  record Ceiling(long rows, long bytes, boolean small, boolean filtered, boolean guessed) {}
 
   boolean isRepeatable() {
     return ceiling != null;
@@ -93,18 +94,46 @@ record Relation(
 
   /** Adds columns whose values depend on their own row alone. */
   Relation compute(List<PlanColumn> made, List<String> values) {
-    return made.isEmpty() ? this : select(columns, made, values, "").within(ceiling);
+    return made.isEmpty() ? this : select(columns, made, values, "").within(ceilingWith(values));
+  }
+
+  /** Adds a column whose value also reads a broadcast. */
+  Relation with(PlanColumn made, SelectText value) {
+    String before = "SELECT " + (columns.isEmpty() ? "" : ExpressionPrinter.names(columns) + ", ");
+    SelectText items = value.between(before, " AS " + ExpressionPrinter.name(made));
+    return new Relation(
+        branches.stream().map(each -> items.then(each.between(" FROM (", ")"))).toList(),
+        PlanColumns.both(columns, List.of(made)),
+        partitioning,
+        null);
   }
 
   Relation filter(String condition) {
     return choose("", " WHERE " + condition)
         .within(
-            ceiling == null ? null : new Ceiling(ceiling.rows, ceiling.bytes, ceiling.small, true));
+            ceiling == null
+                ? null
+                : new Ceiling(ceiling.rows, ceiling.bytes, ceiling.small, true, ceiling.guessed));
   }
 
   /** As {@link #compute}, but it gives no other columns. */
   Relation project(List<PlanColumn> made, List<String> values) {
-    return select(List.of(), made, values, "").within(ceiling);
+    return select(List.of(), made, values, "").within(ceilingWith(values));
+  }
+
+  /** With other ids for some of its columns. */
+  Relation renamed(List<PlanColumn> old, List<PlanColumn> own) {
+    return compute(own, old.stream().map(ExpressionPrinter::name).toList())
+        .keep(PlanColumns.among(old).negate());
+  }
+
+  /** Lets a task take each source's rows in any parts, as {@code SqlSource.divisible} says. */
+  Relation divisible() {
+    return new Relation(
+        branches.stream().map(SelectText::divisible).toList(),
+        columns,
+        Partitioning.ANYWHERE,
+        ceiling);
   }
 
   Relation keep(Predicate<PlanColumn> needed) {
@@ -133,7 +162,7 @@ record Relation(
             .toList(),
         columns,
         partitioning,
-        new Ceiling(whole.rows / part, whole.bytes / part, false, whole.filtered));
+        new Ceiling(whole.rows / part, whole.bytes / part, false, whole.filtered, true));
   }
 
   Relation lying(Partitioning how) {
@@ -146,6 +175,17 @@ record Relation(
       throw new IllegalStateException("two tasks could see different rows of a broadcast");
     }
     return branches.getFirst().broadcast();
+  }
+
+  /** Of stored rows: their source, for a function that reads it whole. */
+  FragmentInput whole() {
+    return broadcast().inputs().getFirst();
+  }
+
+  private @Nullable Ceiling ceilingWith(List<String> values) {
+    return ceiling == null || values.stream().allMatch(ExpressionPrinter::isName)
+        ? ceiling
+        : new Ceiling(ceiling.rows, ceiling.bytes, ceiling.small, ceiling.filtered, true);
   }
 
   private Relation within(@Nullable Ceiling known) {

@@ -36,6 +36,11 @@ record SelectText(List<String> texts, List<FragmentInput> inputs) {
     return new SelectText(List.of("(" + hash + ").maybe_in_", ""), List.of(hashes));
   }
 
+  /** The number of the range that a sort key is in, or -1 before the first. */
+  static SelectText rangeIn(String key, FragmentInput ranges) {
+    return new SelectText(List.of("(" + key + ").range_in_", ""), List.of(ranges));
+  }
+
   /** Puts each in brackets, with the word between them. */
   static SelectText joined(List<SelectText> operands, String word) {
     List<SelectText> parts = new ArrayList<>();
@@ -65,6 +70,22 @@ record SelectText(List<String> texts, List<FragmentInput> inputs) {
   /** With every stored source read whole. */
   SelectText broadcast() {
     return withSources(source -> source.setBroadcast(true));
+  }
+
+  SelectText divisible() {
+    return new SelectText(
+        texts,
+        inputs.stream()
+            .<FragmentInput>map(
+                input ->
+                    switch (input) {
+                      case FragmentInput.Stored(SqlSource source) ->
+                          new FragmentInput.Stored(source.toBuilder().setDivisible(true).build());
+                      case FragmentInput.Exchanged sent ->
+                          new FragmentInput.Exchanged(
+                              sent.map(), sent.columns(), sent.partitions(), sent.keys(), true);
+                    })
+            .toList());
   }
 
   SelectText withSources(UnaryOperator<SqlSource.Builder> change) {

@@ -1,14 +1,23 @@
 package org.deskfarm.query;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanNode;
 import org.deskfarm.format.wire.PlanNode.SetOperation;
+import org.deskfarm.format.wire.SortKey;
+import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.query.StageChain.UncommittedException;
 
 /** Cuts UNION ALL, EXCEPT and INTERSECT. */
 final class SetCutter {
+  /** A list of all the copies of a row might not fit. */
+  private static final int COPIES_AT_ONCE = 256;
+
   private SetCutter() {}
 
   static Relation cut(StageChain chain, PlanNode node, List<Relation> inputs)
@@ -21,6 +30,9 @@ final class SetCutter {
     if (operation.getType() == SetOperation.Type.UNION) {
       return union(chain, operands);
     }
+    if (chain.stepwise()) {
+      return byCounts(chain, node, operands);
+    }
     String word = operation.getType() + (operation.getAll() ? " ALL" : "");
     List<Relation> placed = inOneTaskOrMaps(chain, operands);
     if (areSingle(placed)) {
@@ -31,6 +43,49 @@ final class SetCutter {
       shuffled.add(chain.shuffle(operand, node.getMadeList()));
     }
     return combined(shuffled, word);
+  }
+
+  /** DuckDB would hold all the copies of a row. */
+  private static Relation byCounts(StageChain chain, PlanNode node, List<Relation> operands)
+      throws UncommittedException {
+    List<PlanColumn> tags = operands.stream().map(_ -> chain.column(Kind.BOOLEAN)).toList();
+    List<Relation> tagged = new ArrayList<>();
+    for (PlanColumn own : tags) {
+      List<String> values =
+          tags.stream().map(tag -> tag.equals(own) ? "true" : "CAST(NULL AS BOOLEAN)").toList();
+      tagged.add(operands.get(tagged.size()).compute(tags, values));
+    }
+    List<NamedCall> counts =
+        tags.stream()
+            .map(tag -> chain.named(PlanExpressions.call("count", SqlTypes.of(Kind.BIGINT), tag)))
+            .toList();
+    List<PlanColumn> made = node.getMadeList();
+    Relation counted = AggregateCutter.totals(chain, union(chain, tagged), made, counts);
+    SetOperation operation = node.getSetOperation();
+    Stream<String> each =
+        counts.stream()
+            .map(count -> operation.getAll() ? count.name() : "least(1, " + count.name() + ")");
+    String copies =
+        operation.getType() == SetOperation.Type.EXCEPT
+            ? each.collect(joining(" - "))
+            : each.collect(joining(", ", "least(", ")"));
+    PlanColumn left = chain.column(Kind.BIGINT);
+    String batches = "unnest(range(%s, 0, -%s))".formatted(copies, COPIES_AT_ONCE);
+    String rows =
+        "unnest(range(least(%s, %s)))".formatted(ExpressionPrinter.name(left), COPIES_AT_ONCE);
+    return counted
+        .select(made, List.of(left), List.of(batches), "")
+        .select(made, List.of(chain.column(Kind.BIGINT)), List.of(rows), "");
+  }
+
+  /** Keeps the first row for each value of the keys. */
+  static Relation distinct(
+      StageChain chain, Relation rows, List<PlanColumn> keys, List<SortKey> order)
+      throws UncommittedException {
+    String on = "DISTINCT ON (" + ExpressionPrinter.names(keys) + ") ";
+    String by = ExpressionPrinter.orderBy(order);
+    Relation first = rows.choose(on, by);
+    return rows.partitioning().groups(keys) ? first : chain.group(first, keys).choose(on, by);
   }
 
   /** An input's rows, as the columns that the node makes. */

@@ -45,6 +45,7 @@ final class StageChain {
   private final List<QueryStage> ready = new ArrayList<>();
   private int nextNumber;
   private int nextColumn;
+  private boolean inRounds;
 
   StageChain(QueryPlan plan, Map<Integer, StageSize> committed) {
     this.plan = plan;
@@ -55,12 +56,18 @@ final class StageChain {
     return plan.getLimits();
   }
 
+  /** As in {@code CutLimits}. The rounds of a recursion stay in their task all the same. */
+  boolean stepwise() {
+    return limits().getStepwise() && !inRounds;
+  }
+
   List<QueryStage> ready() {
     return List.copyOf(ready);
   }
 
   /** Each node numbers its own stages, so no number depends on how far other nodes have come. */
-  void enter(int node) {
+  void enter(int node, boolean repeats) {
+    inRounds = repeats;
     nextNumber = node;
     nextColumn = FIRST_COLUMN;
   }
@@ -78,12 +85,24 @@ final class StageChain {
     return new NamedCall(column(call.getType()), call);
   }
 
+  /** Adds it to these calls, unless they have it. */
+  NamedCall named(List<NamedCall> calls, PlanExpression call) {
+    for (NamedCall each : calls) {
+      if (each.call().equals(call)) {
+        return each;
+      }
+    }
+    calls.add(named(call));
+    return calls.getLast();
+  }
+
   /** Brings rows together that agree in the keys, unless they are so already. */
   Relation group(Relation rows, List<PlanColumn> keys) throws UncommittedException {
     if (rows.partitioning().groups(keys)) {
       return rows;
     }
-    Relation mapped = inMaps(List.of(rows)).getFirst();
+    Relation mapped =
+        stepwise() && !keys.isEmpty() ? measure(rows) : inMaps(List.of(rows)).getFirst();
     if (mapped.isSingle()) {
       return mapped;
     }
@@ -104,11 +123,31 @@ final class StageChain {
 
   /** The rows in maps, in which they can be sampled if they may be many. */
   Relation sized(Relation rows) throws UncommittedException {
+    if (stepwise()) {
+      return measure(rows);
+    }
     Relation mapped = inMaps(List.of(rows)).getFirst();
     long tasks = sharedBytes(mapped) / limits().getTaskBytes();
     return tasks >= HotKeys.LEAST_TASKS && (!mapped.isRepeatable() || tasks < FEW_TASKS)
         ? measure(mapped)
         : mapped;
+  }
+
+  /** The rows in maps, so that a step that holds them shares its tasks with no step before it. */
+  Relation apart(Relation rows) throws UncommittedException {
+    return stepwise() && (rows.isReduce() || rows.isSingle()) ? store(rows) : rows;
+  }
+
+  /**
+   * Stores the rows with a column that tells equal ones apart, so that their hashes spread them.
+   */
+  Relation salted(Relation rows) throws UncommittedException {
+    return store(
+        rows.select(
+            rows.columns(),
+            List.of(column(SqlType.Kind.BIGINT)),
+            List.of("row_number() OVER ()"),
+            ""));
   }
 
   /** About how much its maps read between them, broadcasts aside. */
@@ -155,7 +194,7 @@ final class StageChain {
             .map(
                 map ->
                     new FragmentInput.Exchanged(
-                        map.select(items, ""), described, partitions, places))
+                        map.select(items, ""), described, partitions, places, false))
             .map(input -> SelectText.reading(input, sent))
             .toList();
     return new Relation(
@@ -178,7 +217,9 @@ final class StageChain {
   }
 
   Relation measure(Relation rows) throws UncommittedException {
-    return rows.isMeasured() ? rows : store(rows);
+    return rows.isMeasured() && !(stepwise() && requireNonNull(rows.ceiling()).guessed())
+        ? rows
+        : store(rows);
   }
 
   Relation store(Relation rows) throws UncommittedException {
@@ -199,7 +240,7 @@ final class StageChain {
                     SqlSource.newBuilder()
                         .setStage(number)
                         .addAllColumns(columns)
-                        .setBroadcast(size.getBytes() <= limits().getTaskBytes())
+                        .setBroadcast(!stepwise() && size.getBytes() <= limits().getTaskBytes())
                         .build(),
                     rows.columns(),
                     new Relation.Ceiling(
@@ -207,6 +248,7 @@ final class StageChain {
                         size.getBytes(),
                         size.getBytes() + size.getRows() * JOINED_ROW_BYTES
                             <= limits().getBroadcastBytes(),
+                        false,
                         false)));
   }
 
@@ -214,7 +256,11 @@ final class StageChain {
     int number = nextNumber;
     nextNumber += plan.getNodesCount();
     if (!committed.containsKey(number)) {
-      var program = SqlProgram.newBuilder().setAnswer(answer).setTyped(plan.getTypedAnswer());
+      var program =
+          SqlProgram.newBuilder()
+              .setAnswer(answer)
+              .setTyped(plan.getTypedAnswer())
+              .setStepwise(limits().getStepwise());
       if (rows.isReduce()) {
         program.setReduce(fragment(rows.branches().getFirst(), columns, program));
       } else {
@@ -236,11 +282,16 @@ final class StageChain {
                 SelectText map,
                 List<SqlColumn> sent,
                 int partitions,
-                List<Integer> keys) -> {
+                List<Integer> keys,
+                boolean divisible) -> {
           if (program.getMapsCount() > 0 && program.getPartitions() != partitions) {
             throw new IllegalStateException("the maps of one job route their rows in two ways");
           }
-          fragment.addSourcesBuilder().setExchange(program.getMapsCount()).addAllColumns(sent);
+          fragment
+              .addSourcesBuilder()
+              .setExchange(program.getMapsCount())
+              .addAllColumns(sent)
+              .setDivisible(divisible);
           program
               .setPartitions(partitions)
               .addMaps(fragment(map, sent, program).toBuilder().addAllKeys(keys));

@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.PlanExpression.FrameEdge;
 import org.deskfarm.format.wire.PlanExpression.Over;
-import org.deskfarm.format.wire.PlanNode.Join;
 import org.deskfarm.format.wire.SortKey;
 import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.query.StageChain.UncommittedException;
@@ -19,6 +19,8 @@ import org.deskfarm.query.StageChain.UncommittedException;
  * is told what came before it.
  */
 final class WindowCutter {
+  private static final String ASCENDING = ", 'ASC NULLS LAST'";
+
   private final StageChain chain;
   private final List<PlanColumn> keys;
 
@@ -33,7 +35,7 @@ final class WindowCutter {
             .allMatch(each -> isTotal(each.call()) || LaneWindows.canCarryOn(each.call()))) {
       return NamedCall.extend(chain.group(input, keys), calls);
     }
-    Relation rows = chain.sized(input);
+    Relation rows = chain.stepwise() ? chain.salted(input) : chain.sized(input);
     if (!HotKeys.anyOverflows(chain, rows, keys)) {
       return NamedCall.extend(chain.group(rows, keys), calls);
     }
@@ -50,17 +52,32 @@ final class WindowCutter {
     }
     Relation result = rows;
     for (var each : byOrder.entrySet()) {
-      result =
-          inLanes(
-              result.isRepeatable() ? result : chain.store(result), each.getKey(), each.getValue());
+      result = inOrder(result, each.getKey(), each.getValue());
     }
     return totals.isEmpty()
         ? result
         : JoinCutter.lookUp(chain, result, keys, AggregateCutter.totals(chain, rows, keys, totals));
   }
 
+  private Relation inOrder(Relation input, List<SortKey> order, List<NamedCall> calls)
+      throws UncommittedException {
+    Relation rows = input.isRepeatable() ? input : chain.store(input);
+    List<NamedCall> byPeers =
+        calls.stream().filter(each -> LaneWindows.goesByPeers(each.call())).toList();
+    Optional<Relation> tied =
+        chain.stepwise() && !byPeers.isEmpty()
+            ? new PeerWindows(chain, keys, order).cut(rows, byPeers)
+            : Optional.empty();
+    if (tied.isEmpty()) {
+      return inLanes(rows, order, calls);
+    }
+    List<NamedCall> others =
+        calls.stream().filter(each -> !LaneWindows.goesByPeers(each.call())).toList();
+    return others.isEmpty() ? tied.get() : inLanes(chain.store(tied.get()), order, others);
+  }
+
   /** Whether it gives an aggregate of the whole partition. */
-  private static boolean isTotal(PlanExpression call) {
+  private boolean isTotal(PlanExpression call) {
     Over over = call.getOver();
     boolean toTheEnd =
         over.getEnd().getSide() == FrameEdge.Side.FOLLOWING
@@ -70,7 +87,7 @@ final class WindowCutter {
         && !takesFirst
         && LaneWindows.startsAtFirstRow(over)
         && (PartialTotal.of(call, PlanColumn.getDefaultInstance()).isPresent()
-            || Percentiles.canShare(call));
+            || AggregateCutter.canShare(chain, call));
   }
 
   private Relation inLanes(Relation rows, List<SortKey> order, List<NamedCall> calls)
@@ -79,51 +96,76 @@ final class WindowCutter {
     PlanColumn lane = chain.column(Kind.BIGINT);
     boolean peersStayTogether =
         calls.stream().anyMatch(each -> LaneWindows.goesByPeers(each.call()));
-    Relation placed =
-        rows.compute(
-            List.of(place),
-            List.of(SortCutter.sortKey(order, peersStayTogether ? List.of() : rows.columns())));
-    Relation laned = withLanes(placed, place, lane);
+    String key =
+        SortCutter.sortKey(
+            partition() + ASCENDING + ", ", order, peersStayTogether ? List.of() : rows.columns());
+    Relation lanes = lanes(rows, key);
+    // Most partitions have no lanes, and the key costs more than all else.
+    Relation laned =
+        rows.with(
+                place,
+                SelectText.mayBeIn(shortened(partition()), lanes.whole())
+                    .between("if(", ", " + key + ", ''::BLOB)"))
+            .with(lane, SelectText.rangeIn(ExpressionPrinter.name(place), lanes.whole()));
     var windows = new LaneWindows(chain, keys, lane, place, calls);
     Relation summed =
         AggregateCutter.totals(
             chain,
-            laned.filter(ExpressionPrinter.name(lane) + " IS NOT NULL"),
+            laned.filter(ExpressionPrinter.name(lane) + " >= 0"),
             windows.keys(),
             windows.ofEachLane());
     Relation carried = chain.store(windows.carriedOn(chain.gather(summed)));
     Relation own =
         windows.withinLanes(chain.group(laned.keep(each -> !each.equals(place)), windows.keys()));
-    return windows.finish(JoinCutter.lookUp(chain, own, List.of(lane), carried), rows.columns());
+    return windows.finish(JoinCutter.lookUp(chain, own, windows.keys(), carried), rows.columns());
   }
 
-  /** A row of a partition that fits in one task is in no lane. */
-  private Relation withLanes(Relation rows, PlanColumn place, PlanColumn lane)
-      throws UncommittedException {
-    List<PlanColumn> own = keys.stream().map(key -> chain.column(key.getType())).toList();
-    PlanColumn start = chain.column(Kind.BLOB);
-    List<PlanColumn> sampled = PlanColumns.both(own, List.of(start));
-    RowSample sample = HotKeys.sample(chain, rows, PlanColumns.both(keys, List.of(place)), sampled);
-    String partition = own.isEmpty() ? "" : "PARTITION BY " + ExpressionPrinter.names(own);
-    String number =
-        "row_number() OVER (" + partition + " ORDER BY " + ExpressionPrinter.name(start) + ")";
-    Relation starts =
-        chain.store(
-            chain
-                .gather(sample.rows())
-                .select(
-                    own,
-                    List.of(start),
-                    List.of(
-                        "if(" + number + " = 1, ''::BLOB, " + ExpressionPrinter.name(start) + ")"),
-                    " QUALIFY count(*) OVER (%s) > %s AND (%s - 1) %% %2$s = 0"
-                        .formatted(partition, sample.perTask(), number))
-                .choose("DISTINCT ", "")
-                .select(sampled, List.of(lane), List.of("row_number() OVER ()"), ""));
-    Join.Builder nearest = JoinCutter.onEqual(keys, own).setAsof(true);
-    nearest.addComparisonsBuilder().setLeft(place).setOperator(">=").setRight(start);
-    return new JoinCutter(chain, nearest.build(), List.of())
-        .sendingRight(rows, starts)
-        .keep(PlanColumns.among(sampled).negate());
+  /**
+   * A number for a row's partition. It is even, so the next is no partition's. If two have the
+   * same, they only share their lanes' bounds.
+   */
+  private String partition() {
+    return "(hash("
+        + (keys.isEmpty() ? "0" : ExpressionPrinter.names(keys))
+        + ") >> 2::UBIGINT << 1::UBIGINT)";
+  }
+
+  private static String shortened(String partition) {
+    return "CAST(" + partition + " >> 31::UBIGINT AS UINTEGER)";
+  }
+
+  /**
+   * Each lane's partition, the sort key at which it starts, and its number. A partition that fits
+   * in one task has -1.
+   */
+  private Relation lanes(Relation rows, String key) throws UncommittedException {
+
+    List<PlanColumn> partition = List.of(PlanColumns.temporary(1, Kind.UBIGINT));
+    List<PlanColumn> sampled =
+        PlanColumns.both(partition, List.of(PlanColumns.temporary(2, Kind.BLOB)));
+    List<PlanColumn> start = List.of(PlanColumns.temporary(3, Kind.BLOB));
+    RowSample sample = RowSample.of(chain, rows, sampled, List.of(partition(), key));
+    String number = "row_number() OVER (PARTITION BY x1 ORDER BY x2)";
+    String first = "create_sort_key(x1" + ASCENDING + ")";
+    String beyond = "create_sort_key(x1 + 1::UBIGINT" + ASCENDING + ")";
+    return chain.store(
+        chain
+            .gather(sample.rows())
+            .select(
+                partition,
+                start,
+                List.of("unnest(if(%s = 1, [%s, %s], [x2]))".formatted(number, first, beyond)),
+                " QUALIFY count(*) OVER (PARTITION BY x1) > %1$s AND (%2$s - 1) %% %1$s = 0"
+                    .formatted(sample.perTask(), number))
+            .choose("DISTINCT ", "")
+            .project(
+                List.of(
+                    PlanColumns.temporary(4, Kind.UINTEGER),
+                    start.getFirst(),
+                    PlanColumns.temporary(5, Kind.BIGINT)),
+                List.of(
+                    shortened("x1"),
+                    "x3",
+                    "if(x3 = " + beyond + ", -1, row_number() OVER (ORDER BY x3))")));
   }
 }

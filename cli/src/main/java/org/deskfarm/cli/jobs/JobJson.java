@@ -57,6 +57,7 @@ public final class JobJson {
       json.addProperty("scanned_bytes", job.getInputBytes() - job.getQuery().getSkippedBytes());
       json.addProperty("stages", job.getQuery().getStagesDone());
       json.addProperty("stages_redone", job.getQuery().getStagesRedone());
+      json.addProperty("stepwise", job.getQuery().getStepwise());
     }
     json.addProperty("input_records", figures.getInputRecords());
     json.addProperty("output_bytes", figures.getOutputBytes());
@@ -113,6 +114,7 @@ public final class JobJson {
         "input_versions",
         job.hasRecipe() ? JsonOption.array(recipe.getVersionsList(), JobJson::version) : null);
     json.add("parameters", job.hasRecipe() ? parameters : null);
+    json.addProperty("statement", recipe.getStatement().isEmpty() ? null : recipe.getStatement());
     json.addProperty("token", recipe.getToken().isEmpty() ? null : recipe.getToken());
     json.addProperty("code_digest", job.getCodeDigest().isEmpty() ? null : job.getCodeDigest());
     json.addProperty("output_digest", job.hasOutputDigest() ? JobText.outputDigest(job) : null);

@@ -70,6 +70,9 @@ public final class Queries {
   /** So many answers in a row aren't lost by chance: this PC can't reach their holders. */
   private static final int MOST_RUNS = 5;
 
+  /** Seats remember a statement, and each look at its job carries it. */
+  private static final int MOST_RECORDED_CHARACTERS = 100_000;
+
   private static final int READ_BYTES = 1 << 20;
 
   /** An answer is read once, and a gateway reads many at a time. */
@@ -123,7 +126,12 @@ public final class Queries {
         drafter.draft(
             new Statement(listed, statement.parameters, statement.limits, statement.typed), job);
     drafter.requireOptionsUsed();
-    return query;
+    SubmitJob.Builder recorded = query.toBuilder();
+    recorded
+        .getProgramBuilder()
+        .getQueryBuilder()
+        .setStatement(TaskException.shortened(statement.text, MOST_RECORDED_CHARACTERS));
+    return recorded.build();
   }
 
   /** The one column of a query's answer. */

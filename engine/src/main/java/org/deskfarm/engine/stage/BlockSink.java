@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
@@ -25,7 +26,13 @@ interface BlockSink {
   static long nextId(Workload workload, int written) {
     if (written == ObjectIds.PER_ATTEMPT / 16) {
       throw new TaskException(
-          Blame.INPUT, "One task of the query gives too many rows. Is a join's condition missing?");
+          TaskFailure.newBuilder()
+              .setBlame(Blame.INPUT)
+              .setMessage(
+                  "One task of the query gives too many rows. Is a join's condition missing?")
+              .setGoStepwise(!workload.getTask().getProgram().getStage().getSql().getStepwise())
+              .build(),
+          null);
     }
     return workload.getTask().getAttempt() + written;
   }

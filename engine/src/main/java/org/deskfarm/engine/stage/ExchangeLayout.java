@@ -17,6 +17,9 @@ final class ExchangeLayout {
   /** A reduce can take its rows in so many parts. They cost each row six bits. */
   private static final int HASHED_BUCKETS = 64;
 
+  /** Where there is no second try, so many that a bucket seldom has two large keys. */
+  private static final int STEPWISE_BUCKETS = 1 << 16;
+
   private static final SqlColumn BUCKET =
       SqlColumn.newBuilder().setType(SqlTypes.of(Kind.UBIGINT)).build();
 
@@ -24,7 +27,9 @@ final class ExchangeLayout {
 
   /** A numbered partition can't be parted. */
   static int buckets(SqlProgram program) {
-    return program.getPartitions() == 0 ? HASHED_BUCKETS : 1;
+    return program.getPartitions() > 0
+        ? 1
+        : program.getStepwise() ? STEPWISE_BUCKETS : HASHED_BUCKETS;
   }
 
   static RowBlock newBlock(SqlFragment map) {

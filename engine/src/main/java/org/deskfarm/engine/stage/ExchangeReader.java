@@ -42,7 +42,7 @@ final class ExchangeReader {
 
   private long rows;
   private long digest;
-  private int piecesPassed;
+  private long piecesPassed;
 
   ExchangeReader(Workload workload, ExtentFiles files, TaskContext context) {
     this.files = files;
@@ -56,6 +56,29 @@ final class ExchangeReader {
   /** What a map fragment sent, of the buckets from one number up to another. */
   BlockSource open(int map, int fromBucket, int toBucket) {
     return new Arrivals(map, fromBucket, toBucket);
+  }
+
+  /** Takes each row to be as long as the others of its block. */
+  long[] bytesByBucket() throws IOException {
+    long[] bytes = new long[ExchangeLayout.buckets(program)];
+    var blocks = new BlockStream();
+    for (int map = 0; map < program.getMapsCount(); map++) {
+      RowBlock block = ExchangeLayout.newBlock(program.getMaps(map));
+      for (int piece = 0; piece < pieces.size(); piece++) {
+        for (var reading = new PieceReading(piece, blocks); reading.advanceTo(map); ) {
+          try {
+            blocks.unpack(block);
+          } catch (MalformedException e) {
+            throw writtenWrong(piece, e);
+          }
+          long each = block.unpackedBytes() / block.rows();
+          for (int row = 0; row < block.rows(); row++) {
+            bytes[(int) block.columns().getLast().low[row]] += each;
+          }
+        }
+      }
+    }
+    return bytes;
   }
 
   TaskOutput.Builder report(TaskOutput.Builder output) throws IOException {
@@ -157,7 +180,7 @@ final class ExchangeReader {
 
     private boolean openNextPiece() {
       int next = Math.min(lacking.get(map).nextClearBit(piece + 1), pieces.size());
-      piecesPassed += (next - piece) * (toBucket - fromBucket);
+      piecesPassed += (long) (next - piece) * (toBucket - fromBucket);
       context.progress(
           Math.min(
               1,

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * blocks.
  */
 final class ExchangeWriter implements BlockSink {
+  /** A batch is one block, and a block has its limit. */
+  private static final long MOST_BATCH_BYTES = 128_000_000;
+
   private final Workload workload;
   private final SqlProgram program;
   private final long heldLimit;
@@ -76,7 +79,7 @@ final class ExchangeWriter implements BlockSink {
     // Sorted while the block is in the cache, a reduce's rows later lie in stretches.
     open.rows.append(block, byRange(block, new int[pieces.size() + 1]));
     if (open.rows.rows() >= pieces.size() * (RowBlock.MOST_ROWS * 7 / 8)
-        || open.rows.heapBytes() >= heldLimit / 2) {
+        || open.rows.heapBytes() >= Math.min(heldLimit / 2, MOST_BATCH_BYTES)) {
       deal();
     }
     if (heldBytes >= heldLimit) {
@@ -104,12 +107,14 @@ final class ExchangeWriter implements BlockSink {
     for (int row = 0; row < byRange.length; row++) {
       routes[row] = ObjectIds.hash(routes[row]) & (buckets - 1);
     }
+    int step =
+        Math.clamp(
+            (long) RowBlock.USUAL_BYTES * byRange.length / Math.max(1, open.rows.unpackedBytes()),
+            1,
+            RowBlock.MOST_ROWS);
     for (int range = 0, from = 0; range < pieces.size(); from = ends[range++]) {
-      for (int at = from; at < ends[range]; at += RowBlock.MOST_ROWS) {
-        pack(
-            open,
-            Arrays.copyOfRange(byRange, at, Math.min(ends[range], at + RowBlock.MOST_ROWS)),
-            range);
+      for (int at = from; at < ends[range]; at += step) {
+        pack(open, Arrays.copyOfRange(byRange, at, Math.min(ends[range], at + step)), range);
       }
     }
     open.rows.clear();

@@ -20,43 +20,20 @@ import org.deskfarm.format.wire.SqlFragment;
 import org.deskfarm.format.wire.SqlProgram;
 import org.deskfarm.format.wire.SqlSource;
 import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
 import org.deskfarm.query.Fragments;
-import org.deskfarm.query.StageSources;
 import org.deskfarm.sql.block.RowBlock;
 import org.deskfarm.sql.run.BlockSource;
 import org.deskfarm.sql.run.DuckDbException;
 import org.deskfarm.sql.run.FragmentRunner;
+import org.deskfarm.sql.run.Passes;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One map or reduce of a query. It runs a fragment on all of its rows at once, and on halves of
- * them if DuckDB then runs out of memory: a map's by their splits, and a reduce's by their buckets.
- */
-final class StageTask {
-  /**
-   * One run of a fragment, on the splits or the buckets from one number up to another. A single
-   * split may be taken in parts.
-   */
-  private record Pass(int from, int to, int part, int parts) {
-    Pass(int from, int to) {
-      this(from, to, 0, 1);
-    }
-
-    List<Pass> halves() {
-      int middle = (from + to) / 2;
-      return middle > from
-          ? List.of(new Pass(from, middle), new Pass(middle, to))
-          : List.of(
-              new Pass(from, to, 2 * part, 2 * parts), new Pass(from, to, 2 * part + 1, 2 * parts));
-    }
-  }
-
-  /** If a split's rows don't fit in so many parts, the fault is not with their number. */
-  private static final int MOST_PARTS = 32;
-
+/** One map or reduce of a query. Its units are a map's splits, or a reduce's buckets. */
+final class StageTask implements Passes.Work {
   private final Workload workload;
   private final FragmentRunner runner;
   private final TaskContext context;
@@ -89,72 +66,61 @@ final class StageTask {
   }
 
   TaskOutput run() throws IOException {
-    List<Pass> passes = firstPasses();
-    for (int next = 0; next < passes.size(); ) {
-      Pass pass = passes.get(next);
-      long before = rowsOut;
-      try {
-        run(pass);
-        next++;
-      } catch (DuckDbException e) {
-        if (!e.isOutOfMemory()) {
-          throw new TaskException(Blame.INPUT, e.withoutStatement());
-        } else if (!canHalve(pass)) {
-          throw new TaskException(Blame.INPUT, tooLarge(pass));
-        }
-        passes.addAll(next, passes.remove(next).halves());
-        if (rowsOut > before) {
-          startAgain();
-          next = 0;
-        }
-      } catch (UncheckedIOException e) {
-        throw TaskException.of(requireNonNull(e.getCause()));
-      }
-    }
-    TaskOutput.Builder output = sink.finish().setOutputRecords(rowsOut);
-    return (exchange == null ? output : exchange.report(output)).build();
-  }
-
-  private boolean canHalve(Pass pass) {
-    return pass.to - pass.from > 1
-        || (exchange == null
-            && pass.parts < MOST_PARTS
-            && StageSources.shared(program.getMaps(splits.get(pass.from).getFragment()))
-                .isPresent());
-  }
-
-  private List<Pass> firstPasses() {
-    List<Pass> passes = new ArrayList<>();
+    var passes = new Passes(this, program.getStepwise());
     if (exchange != null) {
-      passes.add(new Pass(0, ExchangeLayout.buckets(program)));
+      passes.add(0, ExchangeLayout.buckets(program));
     }
     for (int from = 0, to = 1; from < splits.size(); from = to++) {
       while (to < splits.size() && splits.get(to).getFragment() == splits.get(from).getFragment()) {
         to++;
       }
-      passes.add(new Pass(from, to));
+      passes.add(from, to);
     }
-    return passes;
+    try {
+      passes.run();
+    } catch (DuckDbException e) {
+      throw new TaskException(Blame.INPUT, e.withoutStatement());
+    } catch (Passes.TooLargeException e) {
+      throw tooLarge(e.unit);
+    } catch (UncheckedIOException e) {
+      throw TaskException.of(requireNonNull(e.getCause()));
+    }
+    TaskOutput.Builder output = sink.finish().setOutputRecords(rowsOut);
+    return (exchange == null ? output : exchange.report(output)).build();
   }
 
-  private void run(Pass pass) throws IOException {
-    int map = exchange == null ? splits.get(pass.from).getFragment() : 0;
-    SqlFragment fragment = exchange == null ? program.getMaps(map) : program.getReduce();
+  @Override
+  public SqlFragment fragment(int unit) {
+    return exchange == null ? program.getMaps(splits.get(unit).getFragment()) : program.getReduce();
+  }
 
+  @Override
+  public long[] weights() throws IOException {
+    return exchange == null
+        ? splits.stream().mapToLong(_ -> 1).toArray()
+        : exchange.bytesByBucket();
+  }
+
+  @Override
+  public long rowsGiven() {
+    return rowsOut;
+  }
+
+  @Override
+  public void run(int from, int to, Passes.Sieve sieve) throws IOException {
+    int map = exchange == null ? splits.get(from).getFragment() : 0;
+    SqlFragment fragment = fragment(from);
     List<BlockSource> sources = new ArrayList<>();
     List<SplitChain> chains = new ArrayList<>();
-
     for (SqlSource source : fragment.getSourcesList()) {
       if (source.hasExchange()) {
-        sources.add(requireNonNull(exchange).open(source.getExchange(), pass.from, pass.to));
-        continue;
+        sources.add(
+            sieve.of(
+                sources.size(), requireNonNull(exchange).open(source.getExchange(), from, to)));
+      } else {
+        chains.add(source.getBroadcast() ? stored.whole(source) : stored.share(source, from, to));
+        sources.add(sieve.of(sources.size(), chains.getLast()));
       }
-      SplitChain rows =
-          source.getBroadcast()
-              ? stored.whole(source)
-              : stored.share(source, pass.from, pass.to, pass.part, pass.parts);
-      sources.add(rows);
-      chains.add(rows);
     }
     try {
       boolean spelled = program.getAnswer() && !routes() && (publishes() || !program.getTyped());
@@ -182,8 +148,9 @@ final class StageTask {
     }
   }
 
-  /** Drops all that has been written. Nothing is sealed twice under one id. */
-  private void startAgain() throws IOException {
+  /** Nothing is sealed twice under one id. */
+  @Override
+  public void startAgain() throws IOException {
     TaskOutput.Builder dropped = sink.finish();
     long next = workload.getTask().getAttempt();
     for (ObjectRef object :
@@ -218,11 +185,29 @@ final class StageTask {
     return program.hasReduce() && workload.getTask().hasMap();
   }
 
-  private String tooLarge(Pass pass) throws IOException {
-    String key = exchange == null ? "" : BusiestKey.among(program, runner, exchange, pass.from);
-    return "%s must be in one task, and don't fit in its memory. Its cap is %d MB; --memory raises it."
-        .formatted(
-            key.isEmpty() ? "The rows of one step of the query" : "The rows with the key " + key,
-            workload.getTask().getProgram().getMemoryBytes() / 1_000_000);
+  private TaskException tooLarge(int unit) throws IOException {
+    var failure =
+        TaskFailure.newBuilder().setBlame(Blame.INPUT).setGoStepwise(!program.getStepwise());
+    String message =
+        "%s. Its cap is %d MB; --memory raises it."
+            .formatted(
+                program.getStepwise()
+                    ? whatDidNotFit(unit)
+                    : "A step of the query doesn't fit in a task's memory",
+                workload.getTask().getProgram().getMemoryBytes() / 1_000_000);
+    return new TaskException(failure.setMessage(message).build(), null);
+  }
+
+  private String whatDidNotFit(int unit) throws IOException {
+    if (exchange == null) {
+      return "What the query makes of one row doesn't fit in a task's memory";
+    }
+    String key = BusiestKey.among(program, runner, exchange, unit);
+    String rows =
+        key.isEmpty()
+            ? "All the rows of a step with no key, such as a list with no GROUP BY, a lag with no"
+                + " PARTITION BY or a recursion,"
+            : "The rows with the key " + key;
+    return rows + " must be in one task, and don't fit in its memory";
   }
 }

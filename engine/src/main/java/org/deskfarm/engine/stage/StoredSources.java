@@ -48,15 +48,15 @@ final class StoredSources {
     }
   }
 
-  /** One of so many parts of each of the map's splits, from one place up to another. */
-  SplitChain share(SqlSource source, int from, int to, int part, int parts) {
+  /** The map's splits, from one place up to another. */
+  SplitChain share(SqlSource source, int from, int to) {
     List<Split> splits = task.getMap().getSplitsList();
     return new SplitChain(
         from,
         to,
         place -> {
           context.progress((double) place / splits.size());
-          Split split = sliced(source, splits.get(place), part, parts);
+          Split split = splits.get(place);
           return source.getThinning() > 1 ? thinned(source, split) : open(source, split);
         });
   }
@@ -79,22 +79,13 @@ final class StoredSources {
     return new SplitChain(0, splits.size(), place -> open(source, splits.get(place)));
   }
 
-  /** A table's slices follow each other, and an intermediate's take turns. */
-  private static Split sliced(SqlSource source, Split split, int part, int parts) {
-    int slices = Math.max(1, split.getSlices());
-    return split.toBuilder()
-        .setSlice(
-            source.hasStage() ? split.getSlice() + part * slices : split.getSlice() * parts + part)
-        .setSlices(slices * parts)
-        .build();
-  }
-
   /**
    * Of a table it takes a split's first rows, since a slice in the middle costs half of the whole.
    */
   private BlockSource thinned(SqlSource source, Split split) {
+    int slices = Math.max(1, split.getSlices()) * source.getThinning();
     BlockSource rows =
-        open(source, source.hasStage() ? sliced(source, split, 0, source.getThinning()) : split);
+        open(source, source.hasStage() ? split.toBuilder().setSlices(slices).build() : split);
     return rows instanceof TableFeed feed ? feed.thinned(source.getThinning()) : rows;
   }
 

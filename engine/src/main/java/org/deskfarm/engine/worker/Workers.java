@@ -282,11 +282,14 @@ public final class Workers implements AutoCloseable {
     } else if (!death.greeted()) {
       return failure(Blame.HOST, "A worker did not start: " + death.output().strip(), log.text());
     } else if (death.output().contains(OutOfMemoryError.class.getName())) {
-      return failure(
-          Blame.PROGRAM,
+      String message =
           "The task ran out of memory. Its cap is %d MB; --memory raises it."
-              .formatted(program.getMemoryBytes() / 1_000_000),
-          log.text());
+              .formatted(program.getMemoryBytes() / 1_000_000);
+      TaskResult.Builder result = failure(Blame.PROGRAM, message, log.text()).toBuilder();
+      result
+          .getFailureBuilder()
+          .setGoStepwise(program.hasStage() && !program.getStage().getSql().getStepwise());
+      return result.build();
     }
     return failure(
         Blame.PROGRAM,

@@ -28,8 +28,8 @@ public final class QueryPlanner implements AutoCloseable {
   static final String TABLE_HINT =
       "A table is a path or a pattern in the store, in single quotes, as in FROM '/claims'.";
 
-  private static final int LONGEST_STATEMENT = 1_000_000;
-  private static final long MEMORY_BYTES = 256_000_000;
+  private static final int LONGEST_STATEMENT = 4_000_000;
+  private static final long MEMORY_BYTES = 2_000_000_000;
 
   /**
    * Only those that a good cut needs. Some others go by the stand-ins' statistics, make operators
@@ -312,7 +312,7 @@ public final class QueryPlanner implements AutoCloseable {
   private synchronized ParsedStatement parse(String statement) {
     if (statement.length() > LONGEST_STATEMENT) {
       throw new RefusedStatementException(
-          "A statement may have a million characters at most. Put a long list in a table.");
+          "A statement may have four million characters at most. Put a long list in a table.");
     }
     if (statement.indexOf(0) >= 0) {
       throw new RefusedStatementException(

@@ -43,7 +43,7 @@ public final class FragmentRunner implements AutoCloseable {
     }
     try {
       for (int place = 0; place < fragment.getSourcesCount(); place++) {
-        function.add(fragment.getSources(place).getColumnsList(), sources.get(place));
+        function.add(fragment.getSources(place), sources.get(place));
       }
       database.select(fragment.getSelect(), columns, sink);
       function.rethrow();

@@ -15,7 +15,7 @@ final class HashFilter {
 
   private final long[] words;
 
-  /** Of a source's one column. */
+  /** Of a source's first column. */
   HashFilter(BlockSource source, RowBlock block) throws IOException {
     List<int[]> blocks = new ArrayList<>();
     long count = 0;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.SqlSource;
 import org.deskfarm.query.SqlText;
 
 /** Has DuckDB write rows as a Parquet file, in their order. */
@@ -28,7 +29,7 @@ public final class ParquetExport {
       try {
         database.run("SET temp_directory = ''");
         database.run("SET autoinstall_known_extensions = false");
-        function.add(columns, rows);
+        function.add(SqlSource.newBuilder().addAllColumns(columns).build(), rows);
         database.run(
             "COPY (SELECT %s FROM source(0)) TO %s (FORMAT parquet, USE_TMP_FILE false)"
                 .formatted(named, SqlText.literal(file.toAbsolutePath().toString())));

@@ -11,6 +11,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,20 +19,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.SqlSource;
+import org.deskfarm.format.wire.SqlType.Kind;
+import org.deskfarm.query.SqlTypes;
 import org.deskfarm.sql.block.RowBlock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The table function {@code source(N)}, through which DuckDB pulls a fragment's rows; and {@code
- * maybe_in_source(hash, N)}, which reads a source into a {@link HashFilter}.
+ * maybe_in_source} and {@code range_in_source}, which read a source into a {@link HashFilter} or
+ * {@link SortedStarts}.
  */
 final class SourceFunction implements AutoCloseable {
   // Each is a duckdb_type.
   private static final int BOOLEAN = 1;
   private static final int INTEGER = 4;
+  private static final int BIGINT = 5;
   private static final int UINTEGER = 8;
+  private static final int BLOB = 18;
 
-  private record Input(DuckDbStatement model, RowBlock block, BlockSource rows) {}
+  /** What an exchange is taken to have. */
+  private static final long EXCHANGED_ROWS = 1_000_000;
+
+  private record Input(DuckDbStatement model, RowBlock block, BlockSource rows, long count) {}
 
   private interface Step {
     void take() throws IOException;
@@ -44,6 +54,10 @@ final class SourceFunction implements AutoCloseable {
   private final List<Input> inputs = new ArrayList<>();
   private final Set<Long> started = new HashSet<>();
   private final Map<Integer, HashFilter> filters = new HashMap<>();
+  private final Map<Integer, SortedStarts> ranges = new HashMap<>();
+  private final RowBlock keys =
+      RowBlock.of(List.of(SqlColumn.newBuilder().setType(SqlTypes.of(Kind.BLOB)).build()));
+  private final long[] numbers = new long[RowBlock.MOST_ROWS];
   private final int[] hashes = new int[RowBlock.MOST_ROWS];
   private final byte[] verdicts = new byte[RowBlock.MOST_ROWS];
   private @Nullable Throwable failure;
@@ -67,20 +81,20 @@ final class SourceFunction implements AutoCloseable {
     library.call("register_table_function", database.connection, function);
 
     library.release("destroy_table_function", function);
-    registerFilter();
+    registerLookUp("maybe_in_source", UINTEGER, BOOLEAN, "sift");
+    registerLookUp("range_in_source", BLOB, BIGINT, "place");
   }
 
-  private void registerFilter() {
+  private void registerLookUp(String name, int given, int found, String method) {
     long function = library.call("create_scalar_function");
-    library.call(
-        "scalar_function_set_name", function, stubs.allocateFrom("maybe_in_source").address());
-    withType("scalar_function_add_parameter", function, UINTEGER);
+    library.call("scalar_function_set_name", function, stubs.allocateFrom(name).address());
+    withType("scalar_function_add_parameter", function, given);
     withType("scalar_function_add_parameter", function, INTEGER);
-    withType("scalar_function_set_return_type", function, BOOLEAN);
+    withType("scalar_function_set_return_type", function, found);
     library.call(
         "scalar_function_set_function",
         function,
-        stub("sift", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_LONG)));
+        stub(method, FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_LONG)));
     library.call("register_scalar_function", database.connection, function);
     library.release("destroy_scalar_function", function);
   }
@@ -92,8 +106,10 @@ final class SourceFunction implements AutoCloseable {
   }
 
   /** Gives the next N. */
-  void add(List<SqlColumn> columns, BlockSource rows) {
-    inputs.add(new Input(database.model(columns), RowBlock.of(columns), rows));
+  void add(SqlSource source, BlockSource rows) {
+    List<SqlColumn> columns = source.getColumnsList();
+    long count = source.hasExchange() ? EXCHANGED_ROWS : source.getRows();
+    inputs.add(new Input(database.model(columns), RowBlock.of(columns), rows, count));
   }
 
   /** Throws what a source threw, if one did. DuckDB knows only that it failed. */
@@ -111,6 +127,7 @@ final class SourceFunction implements AutoCloseable {
     inputs.clear();
     started.clear();
     filters.clear();
+    ranges.clear();
     failure = null;
   }
 
@@ -141,6 +158,8 @@ final class SourceFunction implements AutoCloseable {
                   types.get(place));
             }
           }
+          // By this DuckDB chooses between comparing every pair of a join and sorting its sides.
+          library.call("bind_set_cardinality", info, inputs.get(number).count, 0);
           library.call("bind_set_bind_data", info, number, 0);
         });
   }
@@ -192,6 +211,35 @@ final class SourceFunction implements AutoCloseable {
                 verdicts, 0, MEMORY, JAVA_BYTE, library.call("vector_get_data", result), rows);
           }
         });
+  }
+
+  void place(long info, long chunk, long result) {
+    guarded(
+        "scalar_function_set_error",
+        info,
+        () -> {
+          if (library.call("data_chunk_get_size", chunk) > 0) {
+            SortedStarts starts = starts(MEMORY.get(JAVA_INT, values(chunk, 1)));
+            LongBuffer found = LongBuffer.wrap(numbers);
+            vectors.read(chunk, keys, some -> starts.find(some.columns().getFirst(), found));
+            MemorySegment.copy(
+                numbers,
+                0,
+                MEMORY,
+                JAVA_LONG,
+                library.call("vector_get_data", result),
+                found.position());
+          }
+        });
+  }
+
+  private SortedStarts starts(int source) throws IOException {
+    SortedStarts starts = ranges.get(source);
+    if (starts == null) {
+      starts = new SortedStarts(inputs.get(source).rows, inputs.get(source).block);
+      ranges.put(source, starts);
+    }
+    return starts;
   }
 
   private HashFilter filter(int source) throws IOException {

@@ -1,12 +1,15 @@
 package org.deskfarm.sql.plan;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.SqlFragment;
 import org.deskfarm.format.wire.SqlProgram;
 import org.deskfarm.format.wire.SqlSource;
@@ -191,6 +194,39 @@ class CutRulesTest {
 
     assertThat(chain.jobs).hasSize(jobs);
     assertThat(chain.jobs.get(1).getMaps(0).getSelect().contains("GROUP BY")).isNotEqualTo(whole);
+  }
+
+  @Test
+  void aListMayHaveAHundredThousandValues() {
+    String statement = "SELECT count(*), sum(m) FROM '/a' WHERE j ";
+    QueryPlan plan =
+        TWINS.plan(statement + "IN " + list(100_000, "%d"), Map.of(), Twins.Limits.SHUFFLED);
+    assertThat(TWINS.chain(plan).run())
+        .isEqualTo(TWINS.plain().run(statement + "% 3 = 0 AND j >= 0"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, k NOT IN NUMBERS, s IN TEXTS, m IN NUMBERS, try(j IN NUMBERS) FROM '/a'",
+        "SELECT id, list_filter([k, j], lambda x: x IN NUMBERS) FROM '/a' ORDER BY k IN NUMBERS,"
+            + " id",
+        "SELECT k IN NUMBERS, count(*) FILTER (s IN TEXTS), sum(if(j IN NUMBERS, m, 0)) FROM '/a'"
+            + " GROUP BY 1",
+        "SELECT id, rank() OVER (ORDER BY k IN NUMBERS), median(id) FILTER (j IN NUMBERS) OVER ()"
+            + " FROM '/a'",
+        "SELECT a.id, b.id FROM '/a' a FULL JOIN '/b' b ON a.k = b.k AND a.j + b.j IN NUMBERS"
+      })
+  void aLongListMayStandAnywhere(String statement) {
+    TWINS.assertEqual(
+        statement.replace("NUMBERS", list(600, "%d")).replace("TEXTS", list(600, "'a%d'")),
+        List.of(Twins.Limits.MIXED, Twins.Limits.STEPWISE_MIXED));
+  }
+
+  private static String list(int count, String value) {
+    return IntStream.range(0, count)
+        .mapToObj(at -> value.formatted(3 * at))
+        .collect(joining(", ", "(", ")"));
   }
 
   @Test

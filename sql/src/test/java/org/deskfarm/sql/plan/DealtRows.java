@@ -16,6 +16,7 @@ final class DealtRows {
   private final List<SqlColumn> columns;
   private final List<List<PackedRows>> shares;
   long rows;
+  long bytes;
 
   DealtRows(List<SqlColumn> columns) {
     this.columns = columns;
@@ -36,6 +37,7 @@ final class DealtRows {
       }
     }
     rows += block.rows();
+    bytes += block.unpackedBytes();
   }
 
   BlockSource read(SqlSource source, int share) {

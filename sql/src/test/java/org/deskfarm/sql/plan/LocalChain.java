@@ -3,8 +3,6 @@ package org.deskfarm.sql.plan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -29,6 +27,7 @@ import org.deskfarm.query.Cutter;
 import org.deskfarm.query.SqlTypes;
 import org.deskfarm.sql.block.BlockColumn;
 import org.deskfarm.sql.block.RowBlock;
+import org.deskfarm.sql.plan.LocalTask.TooLarge;
 import org.deskfarm.sql.run.BlockSource;
 import org.deskfarm.sql.run.FragmentRunner;
 import org.deskfarm.sql.run.PackedRows;
@@ -36,11 +35,11 @@ import org.deskfarm.sql.run.PackedRows;
 /**
  * Runs a query's jobs on one thread, and takes each liberty that {@code SqlProgram} gives a
  * cluster: rows are dealt out among tasks, a task with no rows doesn't run, and stages commit in
- * any order.
+ * any order. Like a cluster, it starts again stepwise if a task does not fit.
  */
 final class LocalChain {
   private final FragmentRunner runner;
-  private final QueryPlan plan;
+  private QueryPlan plan;
   private final Map<String, DealtRows> tables;
   private final Map<Integer, DealtRows> intermediates = new HashMap<>();
   final List<SqlProgram> jobs = new ArrayList<>();
@@ -59,6 +58,22 @@ final class LocalChain {
 
   /** Gives the answer's rows as text. */
   List<List<String>> run() {
+    try {
+      return runStages();
+    } catch (TooLarge e) {
+      if (plan.getLimits().getStepwise()) {
+        throw e;
+      }
+      plan = plan.toBuilder().setLimits(plan.getLimits().toBuilder().setStepwise(true)).build();
+      return runStages();
+    }
+  }
+
+  boolean wasStepwise() {
+    return plan.getLimits().getStepwise();
+  }
+
+  private List<List<String>> runStages() {
     var random = new Random(plan.getNodesCount());
     Map<Integer, StageSize> committed = new HashMap<>();
     List<QueryStage> started = new ArrayList<>();
@@ -85,14 +100,14 @@ final class LocalChain {
           stage.getNumber(),
           StageSize.newBuilder()
               .setRows(output.rows)
-              .setBytes(output.rows * Long.BYTES * columns.size())
+              .setBytes(wasStepwise() ? output.bytes : output.rows * Long.BYTES * columns.size())
               .build());
     }
   }
 
   private void job(SqlProgram program, Consumer<RowBlock> output) {
     jobs.add(program);
-    // For each run of the reduce, what each map fragment sent it.
+    // For each run of the reduce, what each map fragment sent it, with the routes.
     Map<Long, List<PackedRows>> exchange = new TreeMap<>();
     Function<Long, List<PackedRows>> inbox =
         run ->
@@ -100,7 +115,7 @@ final class LocalChain {
                 run,
                 _ ->
                     program.getMapsList().stream()
-                        .map(map -> new PackedRows(map.getColumnsList()))
+                        .map(map -> new PackedRows(LocalTask.routed(map.getColumnsList())))
                         .toList());
     Map<Long, Long> rowsByRoute = new HashMap<>();
     for (int place = 0; place < program.getMapsCount(); place++) {
@@ -126,14 +141,18 @@ final class LocalChain {
     assertThat(program.getReduce().getSourcesList())
         .allMatch(each -> each.getBroadcast() != each.hasExchange());
     for (List<PackedRows> sent : exchange.values()) {
-      task(
-          program.getReduce(),
-          false,
-          source ->
-              source.hasExchange()
-                  ? sent.get(source.getExchange()).source()
-                  : stored(source).read(source, 0),
-          output);
+      new LocalTask(
+              runner,
+              program.getReduce(),
+              false,
+              source ->
+                  source.hasExchange()
+                      ? sent.get(source.getExchange()).source()
+                      : stored(source).read(source, 0))
+          .run(
+              program.getPartitions() > 0 ? 1 : wasStepwise() ? 1 << 16 : 64,
+              wasStepwise(),
+              output);
       reduceRows.add(sent.stream().mapToLong(each -> each.rows).sum());
     }
   }
@@ -174,12 +193,7 @@ final class LocalChain {
       boolean routed,
       Function<SqlSource, BlockSource> sources,
       Consumer<RowBlock> output) {
-    try {
-      runner.run(
-          fragment, routed, fragment.getSourcesList().stream().map(sources).toList(), output);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    new LocalTask(runner, fragment, routed, sources).run(1, wasStepwise(), output);
   }
 
   private DealtRows stored(SqlSource source) {

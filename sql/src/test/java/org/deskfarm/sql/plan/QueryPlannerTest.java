@@ -87,7 +87,7 @@ class QueryPlannerTest {
 
   @Test
   void refusesWhatIsTooLongOrTooDeep() {
-    assertRefused("SELECT 1" + " ".repeat(1_000_000), Map.of(), "a million characters");
+    assertRefused("SELECT 1" + " ".repeat(4_000_000), Map.of(), "four million characters");
     assertRefused("SELECT 1\0, 2", Map.of(), "zero byte");
     assertRefused("SELECT j" + " + j".repeat(100) + " FROM '/a'", Map.of(), "nested too deeply");
     assertRefused("SELECT j" + " + j".repeat(600) + " FROM '/a'", Map.of(), "nested too deeply");

@@ -25,6 +25,8 @@ class RandomStatementTest {
     TWINS.assertEqual(
         statement,
         statement.contains("$half") ? Map.of("half", seed % 2 == 0 ? ".5" : "5e-01") : Map.of(),
-        List.of(limits.get(seed % 3)));
+        List.of(
+            limits.get(seed % 3),
+            seed % 2 == 0 ? Twins.Limits.STEPWISE : Twins.Limits.STEPWISE_MIXED));
   }
 }

@@ -46,21 +46,31 @@ final class RandomStatements {
           .toList();
 
   private final SplittableRandom random;
+  private final String table;
+  private final List<String> relations;
+  private final List<String> conditions;
 
-  private RandomStatements(long seed) {
+  RandomStatements(long seed, String table, List<String> relations, List<String> conditions) {
     random = new SplittableRandom(seed);
+    this.table = table;
+    this.relations = relations;
+    this.conditions = conditions;
   }
 
   static String of(long seed) {
+    return digest(new RandomStatements(seed, TABLE, RELATIONS, CONDITIONS).relation(3));
+  }
+
+  static String digest(String relation) {
     return "SELECT count(*), sum(m), sum(hash(k::BIGINT, j::BIGINT, m::DECIMAL(38, 2), s)) FROM "
-        + new RandomStatements(seed).relation(3);
+        + relation;
   }
 
-  private String relation(int depth) {
-    return "(" + expand(depth <= 0 ? TABLE : pick(RELATIONS), depth) + ")";
+  String relation(int depth) {
+    return "(" + expand(depth <= 0 ? table : pick(relations), depth) + ")";
   }
 
-  private String expand(String template, int depth) {
+  String expand(String template, int depth) {
     String chosen =
         CHOICE
             .matcher(template)
@@ -75,7 +85,7 @@ final class RandomStatements {
                 text.append(
                     switch (letter) {
                       case '@' -> relation(depth - 1 - random.nextInt(2));
-                      case '?' -> expand(pick(CONDITIONS), depth - 1);
+                      case '?' -> expand(pick(conditions), depth - 1);
                       default -> Character.toString(letter);
                     }));
     return text.toString();

@@ -29,6 +29,6 @@ class TpcHTest {
   void givesDuckDbsAnswer(int query) {
     tables.twins.assertEqual(
         tables.statement("/tpch/q" + query + ".sql"),
-        List.of(Twins.Limits.SHUFFLED, Twins.Limits.BROADCAST));
+        List.of(Twins.Limits.SHUFFLED, Twins.Limits.BROADCAST, Twins.Limits.COARSELY_STEPWISE));
   }
 }

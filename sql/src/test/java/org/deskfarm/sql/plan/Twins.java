@@ -32,11 +32,17 @@ final class Twins implements AutoCloseable {
     /** Some sides are broadcast and some shuffled, and some parts run in one task. */
     MIXED(6000, 12_000, 6000),
     ONE_TASK(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE),
+    STEPWISE(0, 4000, 0),
+    /** Stepwise, with small sides broadcast. */
+    STEPWISE_MIXED(6000, 12_000, 0),
     /** For tables that the first two would cut into thousands of tasks. */
     COARSELY_SHUFFLED(0, 100_000, 0),
-    COARSELY_BROADCAST(Long.MAX_VALUE, 100_000, 0);
+    COARSELY_BROADCAST(Long.MAX_VALUE, 100_000, 0),
+    COARSELY_STEPWISE(100_000, 100_000, 0),
+    /** What a query gets with 32 MB. */
+    LITTLE_MEMORY(1_000_000, 500_000, 125_000);
 
-    static final List<Limits> FINE = List.of(SHUFFLED, BROADCAST, MIXED, ONE_TASK);
+    static final List<Limits> FINE = List.of(SHUFFLED, BROADCAST, MIXED, ONE_TASK, STEPWISE);
 
     final CutLimits limits;
 
@@ -46,6 +52,7 @@ final class Twins implements AutoCloseable {
               .setBroadcastBytes(broadcast)
               .setTaskBytes(task)
               .setSmallTableBytes(table)
+              .setStepwise(name().contains("STEPWISE"))
               .build();
     }
   }
@@ -54,12 +61,17 @@ final class Twins implements AutoCloseable {
   private static final Pattern ENDS_WITH_ORDER = Pattern.compile("(?i)order\\s+by[^)]*$");
 
   private final JdbcDatabase plain = new JdbcDatabase();
-  private final FragmentRunner tasks = new FragmentRunner(TestLibrary.DUCKDB, 2_000_000_000);
+  private final FragmentRunner tasks;
   private final Map<String, DealtRows> rows = new HashMap<>();
   private final QueryPlanner planner = new QueryPlanner(new DuckDbDatabase(TestLibrary.DUCKDB));
   private final Map<String, QueryTable> tables = new HashMap<>();
 
   Twins() {
+    this(2_000_000_000);
+  }
+
+  Twins(long databaseBytes) {
+    tasks = new FragmentRunner(TestLibrary.DUCKDB, databaseBytes);
     plain.run("SET TimeZone = 'UTC'");
   }
 

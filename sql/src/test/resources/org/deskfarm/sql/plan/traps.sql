@@ -93,3 +93,22 @@ SELECT id FROM (FROM '/a' ORDER BY m DESC, id) WHERE id NOT IN (SELECT id * 3 FR
 (SELECT s, m FROM '/c' ORDER BY m DESC, id) UNION ALL SELECT 'all', sum(m) FROM '/c' UNION ALL (SELECT s, m FROM '/b' ORDER BY d NULLS FIRST, id);
 -- a PIVOT's check of its values meets no row that its source leaves out
 PIVOT (SELECT a.s, a.k % 2 odd, a.m FROM '/a' a JOIN '/c' c ON a.s = c.s WHERE c.id < 3 AND a.k > 0) ON s USING sum(m) GROUP BY odd;
+
+-- A sort key has an interval's months before its days.
+SELECT id, to_months((id % 5)::INT) + to_days(id::INT) AS span FROM '/a' ORDER BY span, id;
+
+-- Hundreds of rows tie in each order.
+SELECT id, rank() OVER w, dense_rank() OVER w, percent_rank() OVER w, cume_dist() OVER w, avg(m) OVER w, min(s) OVER w,
+  count(j) FILTER (id > 99) OVER w, row_number() OVER (ORDER BY id % 3 DESC, id), count(DISTINCT s) OVER ()
+FROM '/a' WINDOW w AS (ORDER BY nullif(id % 3, 1) DESC);
+
+-- A repeated set, and distinct values under a filter.
+SELECT k % 2 AS x, s, grouping(x, s), count(DISTINCT j) FILTER (m > 100), median(DISTINCT j), mode(id * 0)
+FROM '/a' GROUP BY GROUPING SETS ((x), (x), (s, x), ());
+
+-- The nearest row that meets the other condition.
+SELECT a.id, b.id FROM '/a' a ASOF LEFT JOIN '/b' b ON a.id > b.id AND a.m + b.m > 1500;
+
+-- Equal intervals that add up differently.
+SELECT id FROM (SELECT id, d, if(id % 2 = 0, INTERVAL 1 MONTH, INTERVAL 30 DAY) AS span FROM '/a') a
+SEMI JOIN '/c' c ON day(DATE '2024-01-01' + c.id::INT + a.span) + c.id = 1;

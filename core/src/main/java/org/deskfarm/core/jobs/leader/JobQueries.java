@@ -199,7 +199,7 @@ final class JobQueries {
     JobRecipe.Builder recipe = job.recipe().toBuilder();
     recipe
         .getVersionsBuilderList()
-        .forEach(read -> read.addAllSnapshots(storage.snapshotsWith(read.getVersion(), caller)));
+        .forEach(read -> read.addAllSnapshots(storage.snapshotsWith(read.build(), caller)));
     return status.toBuilder().setRecipe(recipe).build();
   }
 }

@@ -27,6 +27,10 @@ final class StageSizing {
 
   private static final long LEAST_REDUCE_BYTES = 32_000_000;
   private static final long USUAL_REDUCE_BYTES = 500_000_000;
+  private static final int MOST_MAPS_OF_FEW_ROWS = 256;
+
+  /** About one block. */
+  private static final int LEAST_MAP_BYTES = 32_000;
 
   /** Each task's order carries its stage's whole program. */
   private static final int MOST_PROGRAM_BYTES = 12_000_000;
@@ -58,15 +62,28 @@ final class StageSizing {
       var _ = StoredColumns.of(query.plan());
     }
     long bytes = StageSpecs.scannedBytes(query, program);
-    long slice = new Sizing(true, bytes, asked.getMaps(), slots).sliceBytes();
+    int maps = asked.getMaps() > 0 ? asked.getMaps() : mapsOfFewRows(query, program, bytes, slots);
+    long slice = new Sizing(true, bytes, maps, slots).sliceBytes();
     int hashed =
-        asked.getReducers() > 0 ? asked.getReducers() : reducers(readBytes(query, program), slots);
+        asked.getReducers() > 0
+            ? asked.getReducers()
+            : reducers(readBytes(query, program), asked.getProgram().getMemoryBytes(), slots);
     int reducers = program.getPartitions() > 0 ? program.getPartitions() : hashed;
     return StageStart.newBuilder()
         .setStage(stage)
         .setReducers(program.hasReduce() ? reducers : 0)
-        .setSliceBytes(
-            asked.getMaps() > 0 ? slice : Math.max(slice, ChunkCutter.DEFAULT_CHUNK_SIZE));
+        .setMaps(maps)
+        .setSliceBytes(maps > 0 ? slice : Math.max(slice, ChunkCutter.DEFAULT_CHUNK_SIZE));
+  }
+
+  /** A stepwise join may make very much of a few rows. Gives 0 if the input is spread anyway. */
+  private static int mapsOfFewRows(LoggedQuery query, SqlProgram program, long bytes, int slots) {
+    long maps =
+        Math.min(
+            Math.min(slots, MOST_MAPS_OF_FEW_ROWS), readBytes(query, program) / LEAST_MAP_BYTES);
+    boolean joins =
+        program.getStepwise() && StageSources.of(program).anyMatch(SqlSource::getBroadcast);
+    return joins && maps > 1 + bytes / ChunkCutter.DEFAULT_CHUNK_SIZE ? (int) maps : 0;
   }
 
   private static void checkSize(LoggedQuery query, SqlProgram program) {
@@ -93,9 +110,9 @@ final class StageSizing {
   }
 
   /** One wave, unless that would make them large. Most stages send on far less than they read. */
-  private static int reducers(long readBytes, int slots) {
-    long wanted =
-        Math.max(Math.min(slots, readBytes / LEAST_REDUCE_BYTES), readBytes / USUAL_REDUCE_BYTES);
+  private static int reducers(long readBytes, long memoryBytes, int slots) {
+    long usual = Math.clamp(memoryBytes / 2, LEAST_REDUCE_BYTES, USUAL_REDUCE_BYTES);
+    long wanted = Math.max(Math.min(slots, readBytes / LEAST_REDUCE_BYTES), readBytes / usual);
     return Math.clamp(wanted, 1, new Sizing(true, readBytes, 0, slots).reducers());
   }
 

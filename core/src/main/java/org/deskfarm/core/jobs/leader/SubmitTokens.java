@@ -46,11 +46,13 @@ final class SubmitTokens {
     essence.getProgramBuilder().clearMemoryBytes().clearTimeoutMillis();
     essence.getShippedBuilderList().forEach(file -> file.clearManifest().clearCopiedFrom());
     if (job.getProgram().hasQuery()) {
-      // It depends on which indexes were within reach.
+      // The statement has its digest, and what is skipped depends on which indexes were within
+      // reach.
       essence
           .clearSkipped()
           .getProgramBuilder()
           .getQueryBuilder()
+          .clearStatement()
           .getTablesBuilderList()
           .forEach(QueryTable.Builder::clearSkippedBytes);
     }

@@ -491,6 +491,7 @@ public final class JobTable {
     var recipe =
         JobRecipe.newBuilder()
             .addAllInputs(spec.getInputsList())
+            .setStatement(spec.getProgram().getQuery().getStatement())
             .addAllVersions(submission.getDeferred().getVersionsList())
             .putAllParameters(spec.getProgram().getParametersMap());
     return histories.add(

@@ -113,8 +113,11 @@ public final class LoggedQueries {
     running.put(history.id(), new LoggedQuery(history, spec, image.build(), storage));
   }
 
-  /** Does nothing unless the record is of a running query. */
+  /** Does nothing unless the record is of a running query, or has one start again. */
   void apply(JobRecord record, Identity user, long time) {
+    if (record.getFailed().getResult().getFailure().getGoStepwise()) {
+      goStepwise(record.getJob());
+    }
     LoggedQuery query = running.get(record.getJob());
     if (query == null) {
       return;
@@ -162,6 +165,15 @@ public final class LoggedQueries {
         LoggedJob stage = query.start(start, decision, time);
         jobs.put(stage.id(), stage);
       }
+    }
+  }
+
+  /** The new cut numbers its stages otherwise, so none is kept. */
+  private void goStepwise(long stage) {
+    LoggedQuery query = running.get(StageIds.shown(stage));
+    if (query != null && jobs.containsKey(stage) && !query.plan().getLimits().getStepwise()) {
+      giveUp(query, List.copyOf(query.stages().keySet()));
+      query.goStepwise();
     }
   }
 

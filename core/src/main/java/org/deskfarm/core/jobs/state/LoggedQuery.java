@@ -112,6 +112,14 @@ public final class LoggedQuery {
     history.setPriority(priority);
   }
 
+  void goStepwise() {
+    SubmitJob.Builder changed = spec.toBuilder();
+    changed.getProgramBuilder().getQueryBuilder().getLimitsBuilder().setStepwise(true);
+    spec = changed.build();
+    serial++;
+    history.query().setStagesDone(0).setStepwise(true);
+  }
+
   LoggedJob start(StageStart start, StageStarts decision, long time) {
     long job = StageIds.of(id(), serial);
     SubmitJob stageSpec = StageSpecs.spec(this, start);

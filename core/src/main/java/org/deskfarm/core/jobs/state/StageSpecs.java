@@ -49,7 +49,7 @@ public final class StageSpecs {
             .addInputs("")
             .setKey(whole.getKey())
             .setPriority(whole.getPriority())
-            .setMaps(whole.getMaps())
+            .setMaps(start.getMaps() > 0 ? start.getMaps() : whole.getMaps())
             .setReducers(start.getReducers())
             .addAllShipped(broadcasts(query, program));
     program.getMapsList().forEach(map -> spec.addSkipped(skipped(query, map)));

@@ -31,6 +31,7 @@ import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.TimePassed;
+import org.deskfarm.format.wire.VersionRead;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated half of the store: peers, objects and their holders, names, puts and trash. */
@@ -148,7 +149,7 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
-  public List<String> snapshotsWith(long version, Identity user) {
+  public List<String> snapshotsWith(VersionRead version, Identity user) {
     return names.snapshots.withVersion(version, user);
   }
 

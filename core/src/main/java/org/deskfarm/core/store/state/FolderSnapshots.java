@@ -30,6 +30,7 @@ import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.SnapshotFact;
 import org.deskfarm.format.wire.StoreFact;
+import org.deskfarm.format.wire.VersionRead;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,21 @@ public final class FolderSnapshots {
 
     String readAs() {
       return path() + "@" + fact.getEntry().getName();
+    }
+
+    /** The rest of the path at which it has a version, or null if it hasn't. */
+    @Nullable String wayTo(VersionRead read) {
+      if (fact.getEntry().getVersion() == read.getVersion()) {
+        return "";
+      }
+      List<String> way =
+          Spellings.within(read.getPath(), path())
+              ? Spellings.wayIn(node, path(), read.getPath())
+              : null;
+      Inode found = way == null ? null : node.find(way);
+      return way != null && found != null && found.version() == read.getVersion()
+          ? "/" + String.join("/", way)
+          : null;
     }
 
     /** For a path that is its own, or above or below that. */
@@ -108,12 +124,10 @@ public final class FolderSnapshots {
     return readable(atOrBelow(path), user).map(each -> each.fact.getEntry()).toList();
   }
 
-  /** The names under which the user can read this version. */
-  public List<String> withVersion(long version, Identity user) {
-    return readable(
-            kept.values().stream().filter(each -> each.fact.getEntry().getVersion() == version),
-            user)
-        .map(Kept::readAs)
+  /** The names under which the user can read this version, in snapshots of its folders too. */
+  public List<String> withVersion(VersionRead read, Identity user) {
+    return readable(kept.values().stream().filter(each -> each.wayTo(read) != null), user)
+        .map(each -> each.readAs() + each.wayTo(read))
         .toList();
   }
 

@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.StoredObject;
+import org.deskfarm.format.wire.VersionRead;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,7 @@ public interface JobStorage {
   boolean stillOpensAs(String typed, long version, Identity user);
 
   /** For the leader: the snapshots that have this version, and that the user may read. */
-  List<String> snapshotsWith(long version, Identity user);
+  List<String> snapshotsWith(VersionRead version, Identity user);
 
   boolean exists(String path);
 
