@@ -63,7 +63,7 @@ The inputs of seven modelled jobs were recorded and replayed through each candid
 
 The later half of the phase was a better window than three quarters (22%) or all of it. Counting the window's tasks by bytes instead of winners gained 3 points. The job's progress goes by the same blend, so it no longer shows 80% while most of the output is unwritten.
 
-A first run's reduces were priced by the record alone. They now also cost 10 ns a shuffled byte, which is what the real Load bed's took. The model's runs count no records, so this flatters the table below more than it will help a real job.
+A first run's reduces were priced by the record alone. They now also cost 10 ns a shuffled byte, which is about what the real Load bed's took. The model's runs count no records, so this flatters the table below more than it will help a real job.
 
 Whole first runs, with both changes: the mean and worst error in the time left, and the range of the forecast end. The first seven are the jobs that the choice was made on. The last was played only afterwards.
 

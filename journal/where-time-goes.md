@@ -15,6 +15,14 @@ A PC sends its sums with its first task, when it runs out of tasks, and otherwis
 
 The price: a PC that left before a change of leader is missing from a phase that wasn't over. The killed leader's own PC is one.
 
+## What it costs
+
+`bench/risk --gb 3 --warm-runs 6` on a quiet machine of 32 cores, before and after in turn: warm jobs took 1.69, 1.50 and 1.52 s before, and 1.49, 1.52 and 1.38 s after. Nothing shows.
+
+The leader's part was timed alone, with accounts of 10,000 PCs in two phases, the quick compiler only, and an overloaded machine. An account is about 100 bytes, and takes 2 µs to parse and keep. The table is 464 bytes.
+Making it was guessed at half a microsecond a row, and took 110 ms, which a dashboard would have asked for every second. Medians and means from 500 of the PCs brought that to 56 ms. A finished phase is now made once, and a running job's table is shown for 1 ms a row before it is made again. So it takes under 1% of the leader's thread.
+The leader's time for each map was not compared in `bench/coordinator job`: that run was cut short by its time limit.
+
 ## What is divided
 
 The unit is a slot's time, and not the machine's cores. `/proc/stat` would count the owner's programs, other jobs and, on a test bed, ten other peers. A slot belongs to one job at a time, so each moment has one use, and the shares add up without scaling. `SlotMeterTest` and `TimeTableTest` check that on a PC and across churn.
@@ -31,13 +39,14 @@ Two things are estimates. A PC that finishes after the 90% has its sums cut in p
 ## Slower, or more work
 
 Both give a long task. A slower PC is slow at all its tasks, so its pace for each record is compared with the median PC's. It takes the lesser of two ratios: the mean, which a dear task sways, and the lower quartile, which small tasks' fixed cost sways.
-A PC with one task counts as slower only if that task was kept from the cores. So an old CPU with a single task is called `more_work`.
+A PC is also slower if its tasks were kept from the cores more than the median PC's. That is the only sign from a single task, so an old CPU with a single task is called `more_work`.
 
 | Wrong at first | Seen | Now |
 |---|---|---|
 | A PC's pace was its median task's | A PC with two held tasks of three was "3.8 times slower" | The lower quartile |
 | The time between the first and the latest account, by the leader's clock, less what they covered, was absence | 2 ms of absence in a calm job. A frozen leader would have made it seconds | Within a session the PC's clock counts, set by its quickest message |
 | A lone task's slowness was its wait for a core over its CPU time | A script that slept for 3 s was "slower" by its cold start | Over its whole time |
+| The wait for cores counted only for a PC with one task, and only once it had had 50 ms of CPU | `ExplainIT` once found a PC that ran a twentieth of the time called `more_work`. Which of the two rules did it was not traced | It always counts, after a second in the slots |
 | A waiting PC was explained by its largest share | "It lost most time in tasks that slept", where all slept alike | By its largest excess over the mean PC |
 
 ## The join

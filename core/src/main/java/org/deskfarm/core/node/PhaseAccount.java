@@ -18,7 +18,10 @@ final class PhaseAccount {
   private static final long LONGEST_GAP_MILLIS = 30_000;
 
   /** CPU time comes in steps of 10 ms. */
-  private static final long TELLING_MILLIS = 50;
+  private static final long CPU_STEP_MILLIS = 10;
+
+  /** A task that is stopped may not have told of its last fifth of a second. */
+  private static final long TELLING_MILLIS = 1_000;
 
   final long job;
   final Phase phase;
@@ -37,7 +40,6 @@ final class PhaseAccount {
   /** What its tasks' time in the slots went to is known only from their workers. */
   private final TaskUsage.Builder usage = TaskUsage.newBuilder();
 
-  private boolean measured;
   private long heldMillis;
 
   /** Since the last task came. Whether the slots waited for the leader shows only with the next. */
@@ -77,7 +79,6 @@ final class PhaseAccount {
   }
 
   void used(TaskUsage more) {
-    measured = true;
     usage
         .setCpuMicros(usage.getCpuMicros() + more.getCpuMicros())
         .setRunningLooks(usage.getRunningLooks() + more.getRunningLooks())
@@ -161,6 +162,7 @@ final class PhaseAccount {
   /** The CPU time is exact. The workers' looks divide the rest. */
   private void divideHeldTime(double[] all) {
     double held = (double) heldMillis;
+    boolean measured = !sensors.equals(Sensors.NONE);
     double computing = measured ? Math.min(held, usage.getCpuMicros() / 1e3) : held;
     double looks = (double) usage.getRunningLooks() + usage.getDiskLooks() + usage.getIdleLooks();
     double disk = looks == 0 ? 0 : held * usage.getDiskLooks() / looks;
@@ -174,6 +176,7 @@ final class PhaseAccount {
     all[SlotUse.USE_PROGRAM_VALUE] += fit * asleep;
     all[SlotUse.USE_SENDING_VALUE] += sending;
     all[SlotUse.USE_CORES_VALUE] += coreless - sending;
-    told.setStretch(held - coreless < TELLING_MILLIS ? 0 : (float) (held / (held - coreless)));
+    told.setStretch(
+        held < TELLING_MILLIS ? 0 : (float) (held / Math.max(CPU_STEP_MILLIS, held - coreless)));
   }
 }

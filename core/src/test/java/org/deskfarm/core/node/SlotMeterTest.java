@@ -71,6 +71,17 @@ class SlotMeterTest implements Sensors {
   }
 
   @Test
+  void aWorkerThatNeverGetsToReportHasWaitedForACore() {
+    SlotMeter.Watch task = begin(1, Repeat.FIRST_TRY);
+    task.enter(Stage.COMPUTING);
+    now += 1_500;
+    task.end(AttemptDone.getDefaultInstance(), true);
+
+    assertThat(spent(SlotUse.USE_CORES)).isEqualTo(1_500);
+    assertThat(accounts().getFirst().getStretch()).isGreaterThan(10);
+  }
+
+  @Test
   void aStoreIsDividedBetweenTheLeaderTheDiskTheNetworkAndOtherPcs() {
     SlotMeter.Watch task = begin(1, Repeat.FIRST_TRY);
     task.enter(Stage.STORING);

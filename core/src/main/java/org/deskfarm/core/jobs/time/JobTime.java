@@ -16,7 +16,11 @@ import org.deskfarm.format.wire.Report;
 public final class JobTime {
   private final Map<Phase, Map<String, PcRow>> rows = new EnumMap<>(Phase.class);
 
+  /** The tables of finished phases, for as long as no PC adds to them. */
+  private final Map<Phase, PhaseTime> settled = new EnumMap<>(Phase.class);
+
   public void heard(String peer, Report report, PcTime account, long now) {
+    settled.remove(account.getPhase());
     Map<String, PcRow> phase = rows.computeIfAbsent(account.getPhase(), _ -> new LinkedHashMap<>());
     PcRow row = phase.get(peer);
     if (row == null) {
@@ -46,7 +50,10 @@ public final class JobTime {
               .findFirst()
               .orElse(null);
       Map<String, PcRow> heard = rows.get(phase);
-      if (heard != null && (table == null || !table.getFinished() || hasMore(heard, table))) {
+      if (finished.test(phase) && settled.containsKey(phase)) {
+        table = settled.get(phase);
+      } else if (heard != null
+          && (table == null || !table.getFinished() || hasMore(heard, table))) {
         table =
             PhaseTable.of(heard.values(), earliest, finished.test(phase), present, now)
                 .setPhase(phase)
@@ -54,6 +61,9 @@ public final class JobTime {
       }
       if (table != null) {
         phases.add(table);
+        if (table.getFinished()) {
+          settled.put(phase, table);
+        }
         earliest = logged.getRetries() > 0 ? now : table.getLastMillis();
       }
     }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.time.PhaseTable.Part;
 import org.deskfarm.format.wire.LatePc;
@@ -20,6 +21,9 @@ import org.deskfarm.format.wire.TimedTask;
 final class LatePcs {
   private static final int NAMED = 3;
 
+  /** So many PCs show well enough what is usual. */
+  private static final int MOST_SAMPLED = 500;
+
   /** Like PCs differ by less than this. */
   private static final double SLOWER = 1.3;
 
@@ -27,6 +31,7 @@ final class LatePcs {
   private static final double LEAST_PART = 1.0 / 3;
 
   private final List<Part> parts;
+  private final List<Part> sample;
   private final long start;
   private final double usualPace;
   private final double meanPace;
@@ -39,8 +44,11 @@ final class LatePcs {
 
   LatePcs(List<Part> parts, long start) {
     this.start = start;
-    parts.forEach(part -> PhaseTable.add(part, start, part.end(), meanUses));
-    int slots = parts.stream().mapToInt(part -> part.row().slots()).sum();
+    int stride = Math.ceilDiv(parts.size(), MOST_SAMPLED);
+    sample =
+        IntStream.range(0, parts.size() / stride).mapToObj(i -> parts.get(i * stride)).toList();
+    sample.forEach(part -> PhaseTable.add(part, start, part.end(), meanUses));
+    int slots = sample.stream().mapToInt(part -> part.row().slots()).sum();
     Arrays.setAll(meanUses, use -> meanUses[use] / slots);
     this.parts = parts;
     usualPace = median(row -> row.latest().getUsualPace());
@@ -112,20 +120,24 @@ final class LatePcs {
         : Reason.WAITING;
   }
 
-  /**
-   * A slower PC is slower at all its tasks, which tells it from one that had a dear task. So a PC
-   * with one task counts as slower only if that was kept from the cores.
-   */
+  /** A PC is slower if its tasks are kept from the cores, or if their pace says so. */
   private double slowness(PcRow row) {
+    return Math.max(1, Math.max(ratio(row.latest().getStretch(), stretch), byPace(row)));
+  }
+
+  /** A slower PC is slower at all its tasks, which tells it from one that had a dear task. */
+  private double byPace(PcRow row) {
     PcTime account = row.latest();
+    if (account.getTasks() < 2) {
+      return 1;
+    }
     // A dear task sways the mean, and the fixed cost of small ones sways the quartile.
     double times =
-        account.getTasks() > 1
-            ? Math.min(ratio(account.getUsualPace(), usualPace), ratio(meanPace(row), meanPace))
-            : ratio(account.getStretch(), stretch);
+        Math.min(ratio(account.getUsualPace(), usualPace), ratio(meanPace(row), meanPace));
     // Beside a busy key all reduces are small, and their fixed cost says nothing of the PC.
-    boolean reduces = account.getPhase() == Phase.REDUCE_PHASE && account.getTasks() > 1;
-    return Math.max(1, reduces ? Math.min(times, ratio(taskMillis(row), taskMillis)) : times);
+    return account.getPhase() == Phase.REDUCE_PHASE
+        ? Math.min(times, ratio(taskMillis(row), taskMillis))
+        : times;
   }
 
   private double longestOnUsualPc(PcRow row) {
@@ -151,7 +163,7 @@ final class LatePcs {
   /** Of those that are known, and the lower of two. */
   private double median(ToDoubleFunction<PcRow> figure) {
     double[] known =
-        parts.stream().map(Part::row).mapToDouble(figure).filter(it -> it > 0).sorted().toArray();
+        sample.stream().map(Part::row).mapToDouble(figure).filter(it -> it > 0).sorted().toArray();
     return known.length == 0 ? 0 : known[(known.length - 1) / 2];
   }
 

@@ -53,13 +53,16 @@ final class PhaseTable {
             .setNinetyMillis(ends.length == 0 ? last : ends[Math.ceilDiv(9 * ends.length, 10) - 1])
             .setLastMillis(last);
     double[] sums = new double[PcRow.USES];
+    int tasks = 0;
+    long records = 0;
+    long taskMillis = 0;
     for (Part part : parts) {
       add(part, start, table.getNinetyMillis(), sums);
-      table
-          .setTasks(table.getTasks() + part.row.tasks())
-          .setRecords(table.getRecords() + part.row.records())
-          .setTaskMillis(table.getTaskMillis() + part.row.taskMillis());
+      tasks += part.row.tasks();
+      records += part.row.records();
+      taskMillis += part.row.taskMillis();
     }
+    table.setTasks(tasks).setRecords(records).setTaskMillis(taskMillis);
     for (double sum : sums) {
       table.addSlotMillis(Math.round(sum));
     }
@@ -95,9 +98,11 @@ final class PhaseTable {
     // A PC that still works has not said what it did lately. That is taken to be more of the same.
     boolean goesOn = row.latest().getWorking() && !part.left;
     double span = (double) ((goesOn ? until : ended) - began) * row.slots();
+    double[] uses = new double[sums.length];
     double told = 0;
     for (int use = 0; use < sums.length; use++) {
-      told += (double) row.slotMillis(use);
+      uses[use] = (double) row.slotMillis(use);
+      told += uses[use];
     }
     // Its clock may have stood still while it slept, and no account covers a restart.
     double whole = Math.max(told, (double) (row.endedAt() - row.beganAt()) * row.slots());
@@ -105,7 +110,7 @@ final class PhaseTable {
       sums[SlotUse.USE_LEADER_VALUE] += span;
     } else {
       for (int use = 0; use < sums.length; use++) {
-        sums[use] += span * row.slotMillis(use) / whole;
+        sums[use] += span * uses[use] / whole;
       }
       sums[SlotUse.USE_ABSENT_VALUE] += span * (whole - told) / whole;
     }

@@ -20,7 +20,7 @@ import org.deskfarm.format.wire.Tally;
  * with each new session. The log gets only the table, now and then, on a record that goes anyway.
  */
 public final class Timekeeper {
-  /** A table costs about half a microsecond for each account, so a large job has fewer. */
+  /** A table costs a few microseconds for each account, so a large job has fewer. */
   private static final long LEAST_GAP_MILLIS = 2_000;
 
   private static final long GAP_MILLIS_PER_ACCOUNT = 1;
@@ -30,6 +30,8 @@ public final class Timekeeper {
     final long submittedAt;
     final JobTime time = new JobTime();
     final Repeats repeats = new Repeats();
+    List<PhaseTime> shown = List.of();
+    long shownUntil = Long.MIN_VALUE;
     long dueAt;
     boolean mapsLogged;
 
@@ -98,7 +100,7 @@ public final class Timekeeper {
       long shown = StageIds.shown(record.getJob());
       long cpu = unloggedCpuMicros(shown);
       cpuLogged.computeIfPresent(shown, (_, logged) -> logged + cpu);
-      tally.addAllPhases(phases(entry.job)).setLeaderCpuMicros(cpu);
+      tally.addAllPhases(phases(entry)).setLeaderCpuMicros(cpu);
     }
   }
 
@@ -107,12 +109,21 @@ public final class Timekeeper {
     return logged == null ? 0 : loop.cpuMicros() - logged;
   }
 
-  /** As of now. */
+  /** As of now, or for a large job lately, since a dashboard asks every second. */
   public List<PhaseTime> phases(LoggedJob job) {
     Entry entry = entries.get(job.id());
     if (entry == null) {
       return job.history.view().getFigures().getPhasesList();
     }
+    if (loop.now() >= entry.shownUntil) {
+      entry.shown = phases(entry);
+      entry.shownUntil = loop.now() + GAP_MILLIS_PER_ACCOUNT * entry.time.size();
+    }
+    return entry.shown;
+  }
+
+  private List<PhaseTime> phases(Entry entry) {
+    LoggedJob job = entry.job;
     return entry.time.phases(
         job.history.view().getFigures(),
         phase -> finished(job, phase),
