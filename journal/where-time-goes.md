@@ -47,6 +47,7 @@ A PC is also slower if its tasks were kept from the cores more than the median P
 | The time between the first and the latest account, by the leader's clock, less what they covered, was absence | 2 ms of absence in a calm job. A frozen leader would have made it seconds | Within a session the PC's clock counts, set by its quickest message |
 | A lone task's slowness was its wait for a core over its CPU time | A script that slept for 3 s was "slower" by its cold start | Over its whole time |
 | The wait for cores counted only for a PC with one task, and only once it had had 50 ms of CPU | `ExplainIT` once found a PC that ran a twentieth of the time called `more_work`. Which of the two rules did it was not traced | It always counts, after a second in the slots |
+| A slow PC's loss was reckoned from its tasks that had ended | A throttled PC went unnamed again, in a job whose two backups won. Its own two tasks seem to have run until the commit | From all its slots' time |
 | A waiting PC was explained by its largest share | "It lost most time in tasks that slept", where all slept alike | By its largest excess over the mean PC |
 
 ## The join

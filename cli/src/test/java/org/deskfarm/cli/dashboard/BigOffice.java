@@ -19,6 +19,7 @@ import org.deskfarm.cli.office.StatusJson;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Margin;
+import org.deskfarm.format.wire.Phase;
 import org.deskfarm.format.wire.Presence;
 import org.deskfarm.format.wire.Span;
 import org.deskfarm.format.wire.Stall;
@@ -151,7 +152,15 @@ final class BigOffice implements Server.Source {
 
   @Override
   public JsonElement story(long id) {
-    JsonObject story = JobStory.of(jobNow(), List.of());
+    JobStatus.Builder now = jobNow().toBuilder();
+    now.getFiguresBuilder()
+        .addPhasesBuilder()
+        .setPhase(Phase.MAP_PHASE)
+        .setStage(now.hasQuery() ? -1 : 0)
+        .setPcs(PEERS)
+        .addLastBuilder()
+        .setPeer(MARKUP);
+    JsonObject story = JobStory.of(now.build(), List.of());
     story.addProperty("last_words", "  File \"map.py\", line 1\n".repeat(40) + "KeyError: 'paid'");
     return story;
   }

@@ -184,7 +184,7 @@ class ServerTest {
     office.statusChange = status -> status.getPeersBuilder(9).setPresence(Presence.PRESENT);
     try (var browser = new Browser(folder)) {
       browser.open(link);
-      browser.awaitText("story", "KeyError", "submit to first finished map");
+      browser.awaitText("story", "KeyError", "The last PCs");
       assertThat(browser.evaluate(LAST_LETTER_IS_IN_VIEW)).isEqualTo("true");
       browser.awaitText("span", "20,000 attempts");
       browser.evaluate(POINT_AT_A_PC_AND_AN_ATTEMPT);
@@ -224,7 +224,7 @@ class ServerTest {
       browser.awaitText("margins", "In one site only: 3 chunks");
       browser.awaitText("tonight", "Not shared", "/medical");
       browser.awaitText("jobs", "ann's query");
-      browser.awaitText("story", "Query: 2 stages done", "the rest of its stages");
+      browser.awaitText("story", "Query: 2 stages done", "stage 1 map");
       browser.awaitText("stage", "A stage begins");
     }
   }

@@ -152,8 +152,13 @@ final class LatePcs {
     return (double) row.taskMillis() / Math.max(1, row.tasks());
   }
 
+  /** With tasks that were stopped or still run, which may be all that a very slow PC has had. */
   private static double busyMillis(PcRow row) {
-    return (double) row.taskMillis() / row.slots();
+    long held =
+        row.slotMillis(SlotUse.USE_COMPUTING_VALUE)
+            + row.slotMillis(SlotUse.USE_CORES_VALUE)
+            + row.slotMillis(SlotUse.USE_PROGRAM_VALUE);
+    return (double) Math.max(held, row.taskMillis()) / row.slots();
   }
 
   private static double ratio(double value, double usual) {
