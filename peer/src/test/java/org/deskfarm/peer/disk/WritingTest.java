@@ -22,9 +22,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.Depot;
+import org.deskfarm.format.wire.DepotList;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.transfer.Transfers;
 import org.junit.jupiter.api.Tag;
@@ -111,6 +115,42 @@ class WritingTest extends OfficeTest {
     } finally {
       disk.countDown();
     }
+  }
+
+  @Test
+  void aWriterWithAListStoresRunsWithoutTheLeaderThoughDepotsDieOrFallSilent() throws Exception {
+    open("aaaaaaa");
+    office.silenceAfter(3, 1_000_000);
+    var list = DepotList.newBuilder().setJob(7).setFloor("a").setWriter(depot(0));
+    for (int depot = 1; depot <= 6; depot++) {
+      list.addDepots(depot(depot).setPair((depot + 1) / 2));
+    }
+    peer(0).storage.execute(StoreOrder.newBuilder().setDepots(list).build());
+    peer(1).close();
+    Transfers transfers = peer(0).storage.transfers(office);
+    Place wish = MAP_OUTPUT.toBuilder().setJob(7).setFloor("a").build();
+
+    for (int run = 1; run <= 3; run++) {
+      Sample sample = Sample.of(run, 3_000_000);
+      Path file = Files.write(folder.resolve("run" + run), sample.array());
+
+      List<Copy> copies = transfers.store(sample.ref(), file, wish, _ -> {}).getCopiesList();
+
+      assertThat(copies).extracting(Copy::getPeer).hasSize(3).doesNotContain("1", "3");
+      for (Copy copy : copies) {
+        assertThat(peer(Integer.parseInt(copy.getPeer())).fileOf(sample.id()))
+            .hasBinaryContent(sample.array());
+      }
+    }
+    assertThat(office.requests).hasValue(0);
+  }
+
+  private Depot.Builder depot(int number) {
+    return Depot.newBuilder()
+        .setContact(peer(number).contact)
+        .setMachine(number)
+        .setNetworkSwitch(number)
+        .setRoom(Long.MAX_VALUE);
   }
 
   @Test
