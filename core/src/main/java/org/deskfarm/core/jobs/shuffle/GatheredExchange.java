@@ -166,9 +166,7 @@ final class GatheredExchange implements RunExchange {
 
   @Override
   public void succeeded(Attempt attempt, AttemptDone done, Collection<Attempt> running) {
-    if (attempt.task.hasRange()) {
-      homes.reduced(attempt.task.getRange());
-    }
+    homes.succeeded(attempt, done.getTimes().getRunMillis());
     base.advanced(attempt);
     losses.stored(done.getStoredList());
     doWithout(stalledFetches.failingFloors(attempt, running));

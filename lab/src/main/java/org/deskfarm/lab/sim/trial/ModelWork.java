@@ -27,6 +27,8 @@ final class ModelWork extends ModelTasks<ModelGathering> {
 
   @Override
   protected ModelGathering newGatherer(long job, Band band) {
-    return new ModelGathering(job, band, pc.info.getContact(), station, office.contents);
+    var gathering = new ModelGathering(job, band, pc.info.getContact(), station, office.contents);
+    pc.gatheredBytes = gathering::fetchedBytes;
+    return gathering;
   }
 }
