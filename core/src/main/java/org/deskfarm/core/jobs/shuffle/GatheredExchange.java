@@ -183,6 +183,7 @@ final class GatheredExchange implements RunExchange {
     if (blind) {
       losses.restart(now);
     }
+    homes.bandsYetToGather().forEach(band -> losses.allNeeded(band, now));
     losses.review(now);
     baseWait.review(now);
   }

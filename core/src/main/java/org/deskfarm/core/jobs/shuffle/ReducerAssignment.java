@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
@@ -302,6 +303,17 @@ final class ReducerAssignment implements Homes {
 
   private int wanted(int range) {
     return replicated.getOrDefault(range, 1);
+  }
+
+  /** They will need every run. */
+  IntStream bandsYetToGather() {
+    return job.shuffle.bands().stream()
+        .filter(
+            band ->
+                !homeless
+                    .subSet(band.getFirstRange(), band.getFirstRange() + band.getRanges())
+                    .isEmpty())
+        .mapToInt(Band::getNumber);
   }
 
   /** The band has moved, so its ranges need homes on its new floor. */
