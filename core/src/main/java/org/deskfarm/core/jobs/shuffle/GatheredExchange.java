@@ -166,7 +166,9 @@ final class GatheredExchange implements RunExchange {
 
   @Override
   public void succeeded(Attempt attempt, AttemptDone done, Collection<Attempt> running) {
-    homes.succeeded(attempt, done.getTimes().getRunMillis());
+    if (attempt.task.hasRange()) {
+      homes.reduced(attempt.task.getRange());
+    }
     base.advanced(attempt);
     losses.stored(done.getStoredList());
     doWithout(stalledFetches.failingFloors(attempt, running));
@@ -183,7 +185,6 @@ final class GatheredExchange implements RunExchange {
     if (blind) {
       losses.restart(now);
     }
-    homes.bandsYetToGather().forEach(band -> losses.allNeeded(band, now));
     losses.review(now);
     baseWait.review(now);
   }

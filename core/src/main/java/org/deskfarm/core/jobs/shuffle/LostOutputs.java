@@ -41,9 +41,6 @@ final class LostOutputs {
 
   private static final long MOMENT_MILLIS = 300;
 
-  /** The slowest of many reruns takes so much longer, since its input may be gone too. */
-  private static final long RERUNS_TAIL_MILLIS = 10_000;
-
   private static final int WINNERS_PER_REVIEW = 3_000;
 
   private static final class Loss {
@@ -295,7 +292,7 @@ final class LostOutputs {
     if (winner.getTask().hasRange() || !missed.stream().allMatch(this::mayReturn)) {
       return grace;
     }
-    long free = slackMillis > 2 * again + RERUNS_TAIL_MILLIS ? Timing.NAP_MILLIS : 0;
+    long free = slackMillis > 2 * again ? Timing.NAP_MILLIS : 0;
     boolean napping = winner.getKeptFrom() == 0 && missed.stream().allMatch(this::mayBeAsleep);
     return Math.max(Math.max(grace, free), napping ? job.spec.getHolderWaitMillis() : 0);
   }

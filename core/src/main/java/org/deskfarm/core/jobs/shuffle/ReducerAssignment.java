@@ -17,7 +17,6 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
@@ -79,15 +78,10 @@ final class ReducerAssignment implements Homes {
   private static final class Candidate {
     final WorkerState worker;
     final int turn;
-
-    /** In usual slots. */
-    final double capacity;
-
     double load;
     int usualRanges;
 
-    Candidate(WorkerState worker, int turn, double capacity, double load) {
-      this.capacity = capacity;
+    Candidate(WorkerState worker, int turn, double load) {
       this.worker = worker;
       this.turn = turn;
       this.load = load;
@@ -99,8 +93,6 @@ final class ReducerAssignment implements Homes {
   private final Bands bands;
   private final RangeSizes sizes;
   private final BooleanSupplier mayGather;
-  private final GatherStart start;
-  private final Speeds speeds = new Speeds();
   private final Map<String, Absence> absences = new LinkedHashMap<>();
   private final Map<Integer, Integer> claims = new HashMap<>();
   private final NavigableSet<Integer> homeless = new TreeSet<>();
@@ -122,7 +114,6 @@ final class ReducerAssignment implements Homes {
       RangeSizes sizes,
       BooleanSupplier mayGather) {
     this.mayGather = mayGather;
-    start = new GatherStart(job, bands, context.now());
     this.job = job;
     this.context = context;
     this.bands = bands;
@@ -192,12 +183,9 @@ final class ReducerAssignment implements Homes {
     for (Band band : job.shuffle.bands()) {
       int first = band.getFirstRange();
       NavigableSet<Integer> ranges = homeless.subSet(first, true, first + band.getRanges(), false);
-      if (!ranges.isEmpty()) {
-        List<WorkerState> readers =
-            workers.stream().filter(worker -> bands.reads(worker, first)).toList();
-        if (start.isDue(band, readers, context.now())) {
-          settle(ranges, readers);
-        }
+      double mapped = job.winners.mapped(band.getNumber());
+      if (!ranges.isEmpty() && mapped > 0) {
+        settle(ranges, workers.stream().filter(worker -> bands.reads(worker, first)).toList());
       }
     }
   }
@@ -224,7 +212,7 @@ final class ReducerAssignment implements Homes {
     }
   }
 
-  /** By bytes for each slot and by speed, as far as the peers' disks have room. */
+  /** By bytes for each slot, as far as the peers' disks have room. */
   private void settle(NavigableSet<Integer> ranges, List<WorkerState> workers) {
     if (workers.isEmpty()) {
       return;
@@ -237,9 +225,7 @@ final class ReducerAssignment implements Homes {
       if (job.winners.mapsComplete() && !homes.isEmpty() && !homes.containsKey(worker)) {
         load += Math.min(MOST_START_RANGES, START_BYTES / Math.max(1, meanBytes));
       }
-      candidates.add(
-          new Candidate(
-              worker, requireNonNull(turns.get(worker)), worker.slots() * speeds.of(worker), load));
+      candidates.add(new Candidate(worker, requireNonNull(turns.get(worker)), load));
     }
     Set<String> queryUser =
         job.spec.getProgram().hasStage() ? Set.of(job.history.user()) : Set.of();
@@ -248,7 +234,7 @@ final class ReducerAssignment implements Homes {
             Comparator.comparing(
                     (Candidate each) ->
                         (each.load + 1) * meanBytes > each.worker.session.disk().getFreeBytes())
-                .thenComparingDouble(each -> (each.load + 1) / each.capacity)
+                .thenComparingDouble(each -> (each.load + 1) / each.worker.slots())
                 .thenComparing(each -> !each.worker.isWarmFor(queryUser, context.now()))
                 .thenComparingInt(each -> each.turn)
                 .thenComparing(each -> each.worker.name()));
@@ -305,17 +291,6 @@ final class ReducerAssignment implements Homes {
     return replicated.getOrDefault(range, 1);
   }
 
-  /** They will need every run. */
-  IntStream bandsYetToGather() {
-    return job.shuffle.bands().stream()
-        .filter(
-            band ->
-                !homeless
-                    .subSet(band.getFirstRange(), band.getFirstRange() + band.getRanges())
-                    .isEmpty())
-        .mapToInt(Band::getNumber);
-  }
-
   /** The band has moved, so its ranges need homes on its new floor. */
   void moved() {
     for (WorkerState worker : List.copyOf(homes.keySet())) {
@@ -327,7 +302,6 @@ final class ReducerAssignment implements Homes {
 
   /** Returns whether the peer had an unfinished range. The maps have {@code slackMillis} to run. */
   boolean left(WorkerState worker, long slackMillis) {
-    speeds.left(worker);
     List<Integer> ranges = List.copyOf(at(worker));
     boolean hadAny = evict(worker);
     long cost = (long) (ranges.stream().mapToLong(sizes::bytes).sum() / GATHERED_BYTES_PER_MILLI);
@@ -352,7 +326,6 @@ final class ReducerAssignment implements Homes {
   void adopt(WorkerState worker, List<Integer> ranges) {
     for (int range : ranges) {
       if (homeless.remove(range)) {
-        start.hasBegun(job.shuffle.bandOf(range));
         homes.computeIfAbsent(worker, _ -> new TreeSet<>()).add(range);
       }
     }
@@ -379,13 +352,9 @@ final class ReducerAssignment implements Homes {
     claims.compute(range, (_, count) -> count == null || count == 1 ? null : count - 1);
   }
 
-  /** A range that has been reduced wants no other attempt. */
-  void succeeded(Attempt attempt, long runMillis) {
-    if (attempt.task.hasRange()) {
-      replicated.remove(attempt.task.getRange());
-    } else {
-      speeds.mapped(attempt.worker, attempt.weight, runMillis);
-    }
+  /** An attempt at the range has succeeded, so it wants no other. */
+  void reduced(int range) {
+    replicated.remove(range);
   }
 
   @Override

@@ -9,11 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.state.Peers;
-import org.deskfarm.format.ObjectIds;
 
 /**
  * The peers that take the copies of running jobs' runs. Every reducer reads a piece of every run,
@@ -63,22 +61,19 @@ public final class Depots {
             && all.all().stream().filter(any -> any.info.getMachine().equals(machine)).count() > 1;
   }
 
-  /**
-   * A few of the floor's depots, in the order in which they succeed these holders. So a shelf that
-   * loses one moves on whole. Scattered, its runs would be lost one by one, and a job waits for
-   * each such loss however small it is.
-   */
-  public List<Member> successors(String floor, List<PeerRecord> holders) {
+  /** A few of the floor's depots, so that a run which is copied again is sure to find one. */
+  public List<Member> some(String floor) {
     List<Member> most =
         bookings.stream()
             .map(booking -> booking.on(floor))
             .max(Comparator.comparingInt(List::size))
             .orElse(List.of());
-    long shelf = holders.stream().mapToLong(holder -> ObjectIds.hash(holder.number)).sum();
-    return IntStream.range(0, Math.min(NOMINEES, most.size()))
-        .mapToObj(step -> most.get(Math.floorMod(shelf + step, most.size())))
-        .filter(member -> member.reconciled)
-        .toList();
+    return most.size() <= NOMINEES
+        ? most.stream().filter(member -> member.reconciled).toList()
+        : Stream.generate(() -> most.get(loop.random().nextInt(most.size())))
+            .limit(NOMINEES)
+            .filter(member -> member.reconciled)
+            .toList();
   }
 
   /** Whether the peer is a depot of a running job, or has been one. */

@@ -207,9 +207,7 @@ public final class Placer {
                   request.hasFloor() ? Stream.of(request.getFloor()) : spread.eachFloor());
       if (atDepots && request.hasFloor()) {
         nominees =
-            Stream.concat(
-                    nominees.stream(), depots.successors(request.getFloor(), holders).stream())
-                .toList();
+            Stream.concat(nominees.stream(), depots.some(request.getFloor()).stream()).toList();
       }
       Member target = choose(request.getSize(), nominees, eligible, rank, load);
       if (target == null) {

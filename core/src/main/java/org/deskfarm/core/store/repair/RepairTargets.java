@@ -129,13 +129,11 @@ final class RepairTargets {
           int onFloor = staying.onFloor(member.peer);
           return enoughFloors && onFloor == 0 ? ObjectTable.MAX_HOLDERS : onFloor;
         };
-    List<Member> nominees =
-        mapOutput && !present.isEmpty()
-            ? placer.depots.successors(present.getFirst().floor(), table.holders(id))
-            : members.sampleMissed(holders.eachFloor());
     return placer.choose(
         table.size(id),
-        nominees,
+        mapOutput && !present.isEmpty()
+            ? placer.depots.some(present.getFirst().floor())
+            : members.sampleMissed(holders.eachFloor()),
         member -> holders.onPeer(member.peer) == 0 && eligible.test(member),
         member ->
             Spread.rank(
@@ -144,14 +142,10 @@ final class RepairTargets {
                 holders.onSwitch(member.peer) + live * sources.onSwitch(member.peer),
                 mapOutput && !placer.depots.includes(member) ? 1 : 0,
                 mapOutput
-                    ? placeIn(nominees, member)
+                    ? 0
                     : balance.avoided(member) ? 2 : coveredByDay || staysByDay(member.peer) ? 0 : 1,
                 ready.test(member) ? 0 : 1),
         Member.Load.of(table.kind(id)));
-  }
-
-  private static int placeIn(List<Member> order, Member member) {
-    return order.contains(member) ? order.indexOf(member) : order.size();
   }
 
   /**

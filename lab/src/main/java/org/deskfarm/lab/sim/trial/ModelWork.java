@@ -27,8 +27,6 @@ final class ModelWork extends ModelTasks<ModelGathering> {
 
   @Override
   protected ModelGathering newGatherer(long job, Band band) {
-    var gathering = new ModelGathering(job, band, pc.info.getContact(), station, office.contents);
-    pc.gatheredBytes = gathering::fetchedBytes;
-    return gathering;
+    return new ModelGathering(job, band, pc.info.getContact(), station, office.contents);
   }
 }

@@ -2,7 +2,6 @@ package org.deskfarm.lab.sim.trial;
 
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.deskfarm.core.env.Network;
@@ -52,9 +51,6 @@ final class Pc extends ModelPc {
 
   /** Every task finds an object of its own making damaged. */
   boolean losesOwnObjects;
-
-  /** By its latest gathering. */
-  LongSupplier gatheredBytes = () -> 0;
 
   private final Office office;
 
