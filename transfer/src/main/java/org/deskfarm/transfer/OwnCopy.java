@@ -32,6 +32,7 @@ final class OwnCopy {
   // Published by the latch.
   private WriteOutcome outcome;
   private @Nullable DamagedObjectException damage;
+  private @Nullable RuntimeException bug;
 
   OwnCopy(LocalStore local, PeerChooser peers, ObjectRef object, Path file) {
     this.peers = peers;
@@ -55,6 +56,8 @@ final class OwnCopy {
     ended.await();
     if (damage != null) {
       throw damage;
+    } else if (bug != null) {
+      throw bug;
     }
     return outcome;
   }
@@ -70,6 +73,9 @@ final class OwnCopy {
       outcome = WriteOutcome.newBuilder().addCopies(local.identity()).build();
     } catch (DamagedObjectException e) {
       damage = e;
+    } catch (RuntimeException e) {
+      // Uncaught, it would stop the whole peer and not only this write.
+      bug = e;
     } catch (IOException | InterruptedException e) {
       outcome = Chain.failure(self, String.valueOf(e.getMessage()));
     } finally {
