@@ -10,14 +10,10 @@ import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
-import org.deskfarm.core.jobs.doubts.Doubts.Verdict;
-import org.deskfarm.core.jobs.layout.MapDisagreements;
 import org.deskfarm.core.jobs.shuffle.RunExchange;
-import org.deskfarm.core.jobs.state.Counters;
 import org.deskfarm.core.jobs.state.JobWeight;
 import org.deskfarm.core.jobs.state.KeptWork;
 import org.deskfarm.core.jobs.state.LoggedJob;
-import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.core.jobs.state.Winners;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.AttemptDone;
@@ -28,14 +24,12 @@ import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.MapOutputs;
-import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.PurityVerdict;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.Span;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.Tally;
 import org.deskfarm.format.wire.TaskName;
-import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.TaskTimes;
 import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +51,6 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
 
   private final SchedulerContext context;
   private final Runnable roomMade;
-  private final MapDisagreements disputes;
 
   private final AttemptIds ids;
   private final JobLogWriter records;
@@ -65,14 +58,15 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   private final Tally.Builder tally;
 
   private final AttemptOrders orders;
+  private final AttemptResults results;
 
   private final Set<Long> rerun = new LinkedHashSet<>();
-  private final Counters counters = new Counters();
+
   private final long begunAt;
   private boolean awaitingLog;
   private boolean layingOut;
   private boolean judging;
-  private boolean stopping;
+
   private boolean hadBase;
   private boolean mapsComplete;
   private long servedAt = Long.MIN_VALUE;
@@ -96,10 +90,10 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     tally = records.tally;
 
     stallDetector = new JobStallDetector(context.now());
-    disputes = new MapDisagreements(job, peer -> distrust(List.of(peer), Long.MAX_VALUE));
 
     commit = new JobCommit(job, context, exchange, records::append);
     orders = new AttemptOrders(job, context, planner);
+    results = new AttemptResults(this, context, attempts, records, ids.voidWork, roomMade);
     hadBase = job.kept.hasBase();
     job.winners.watch(this);
     tickedAt = context.now();
@@ -308,54 +302,9 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     if (attempt == null) {
       return;
     }
-    AttemptDone done = counters.admit(report, job.history.counterNames());
+    results.take(attempt, report);
     if (attempt.task.getCheck()) {
-      attempt.reported = true;
-      planner.purity.reported(done, worker.name());
-      if (done.getResult().hasFailure() && !PurityCheck.blamesMap(done.getResult())) {
-        fail(attempt, done.getResult());
-      }
-      attempts.remove(attempt);
       reviewKeptRuns();
-    } else if (attempt.task.getSample()) {
-      planner.sampled(attempt, done.getResult().getOutput().getSample());
-      attempt.reported = true;
-      attempts.remove(attempt);
-    } else if (done.getResult().hasOutput()
-        && job.shuffle.fits(attempt.task, done.getResult().getOutput())) {
-      judge(attempt, done);
-    } else if (done.getResult().hasFailure()) {
-      fail(attempt, done.getResult());
-    } else {
-      planner.gaveUp(attempt);
-      exchange.gaveUp(attempt);
-      attempts.discard(attempt);
-    }
-  }
-
-  private void judge(Attempt attempt, AttemptDone done) {
-    String peer = attempt.worker.name();
-    Verdict verdict = planner.doubts.judge(attempt.task, peer, done.getResult());
-    if (verdict == Verdict.COUNTS) {
-      propose(attempt, done);
-      return;
-    }
-    planner.gaveUp(attempt);
-    attempts.discard(attempt);
-    if (verdict == Verdict.PC_LEAVES) {
-      planner.expel(peer);
-      attempts.discardAll(each -> each.worker.name().equals(peer));
-      stopIfDoubted();
-    }
-  }
-
-  private void stopIfDoubted() {
-    if (!stopping && context.sessionManager.settled()) {
-      String failure = planner.doubts.failure(context.eligible.of(job).size());
-      if (failure != null) {
-        stopping = true;
-        records.append(JobRecord.newBuilder().setStop(failure), () -> {});
-      }
     }
   }
 
@@ -387,7 +336,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
 
   void tick() {
     long now = context.now();
-    stopIfDoubted();
+    results.stopIfDoubted();
     commit.advance();
     if (context.eligible.of(job).isEmpty() && context.sessionManager.settled()) {
       context.eligible.callOnSpared(job);
@@ -544,57 +493,6 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     return null;
   }
 
-  /** The host keeps the result until it is retired, in case this leader falls before the commit. */
-  private void propose(Attempt attempt, AttemptDone done) {
-    attempt.reported = true;
-    attempts.proposed(attempt);
-    attempt.worker.attempts.remove(attempt);
-    planner.succeeded(attempt, done);
-    exchange.succeeded(attempt, done, attempts.all());
-    // Nearly every rival is a backup, and those are far quicker to find.
-    if (planner.claims.contested(attempt.task)) {
-      attempts.discardBegun(other -> other.task.equals(attempt.task));
-    }
-    if (planner.claims.contested(attempt.task)) {
-      attempts.discardAll(other -> Tasks.overlap(other.task, attempt.task));
-    }
-    if (attempt.task.hasRange()) {
-      tally.setLargestRangeBytes(planner.sizes.bytes(attempt.task.getRange()));
-    }
-    String peer = attempt.worker.name();
-    boolean moreToCome = attempts.anyUnreportedLike(attempt);
-    records.append(
-        JobRecord.newBuilder().setWon(WinnerRecords.of(job, attempt, done)),
-        moreToCome,
-        () -> {
-          Winner winner = job.winners.of(attempt.task);
-          if (winner == null || winner.getAttempt() != attempt.id) {
-            ids.voidWork.arose();
-          }
-          settleDispute(done, peer);
-          attempts.remove(attempt);
-          exchange.judged();
-          commit.advance();
-          if (planner.merges.follow(attempt.task)) {
-            roomMade.run();
-          }
-        });
-  }
-
-  private void fail(Attempt attempt, TaskResult result) {
-    attempt.setback = Span.Outcome.FAILED;
-    attempts.takeBack(planner.leases.of(attempt.worker));
-    stallDetector.failed(result.getFailure().getMessage());
-    FailureClassifier.Verdict verdict = planner.failed(attempt, result, attempts.all());
-    waste(attempt);
-    attempts.remove(attempt);
-    records.append(JobRecord.newBuilder().setFailed(verdict.failed()), () -> {});
-    Ousting ousting = verdict.ousting();
-    if (ousting != null) {
-      records.append(JobRecord.newBuilder().setRevoke(ousting), () -> {});
-    }
-  }
-
   @Override
   public boolean trusted(String peer, long now) {
     return planner.crew.trusted(peer, now);
@@ -604,18 +502,6 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   public void distrust(Collection<String> peers, long until) {
     peers.forEach(peer -> planner.distrust(peer, until));
     attempts.discardAll(each -> peers.contains(each.worker.name()));
-  }
-
-  private void settleDispute(AttemptDone done, String peer) {
-    Ousting ousting =
-        done.getTask().getBands() == 0 || job.shuffle.mapsOnce()
-            ? null
-            : disputes.settle(done, peer);
-    if (ousting != null) {
-      records.append(
-          JobRecord.newBuilder().setRevoke(ousting),
-          () -> attempts.discardAll(each -> job.shuffle.mapsOnce() && each.task.getBands() != 0));
-    }
   }
 
   /** Its slot goes to another job. That is nobody's failure. */
@@ -630,7 +516,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     }
   }
 
-  private void waste(Attempt attempt) {
+  void waste(Attempt attempt) {
     ids.voidWork.arose();
     if (attempt.setback != Span.Outcome.DROPPED) {
       stallDetector.lostAttempt();
