@@ -22,3 +22,4 @@ A wrapper around `RowInput` would have been tidier. But it can't wrap rows that 
 
 - If a file has the column too, DuckDB takes the folder's value. We keep the file's, as 0.5.0 did.
 - If only some files have the folder, DuckDB reads none. We read it where it is, since old days often have the column inside.
+- `month=05` is text, so beside a Parquet file whose own `month` is a number the table is refused, as any text beside such a file is.

@@ -22,6 +22,14 @@ So no reader could be told "these are the columns, and every row is a record", w
 
 The times are one thread's CPU, in three JVMs each on a busy machine, with and without the flag.
 
+`bench/risk --gb 4 --warm-runs 7` was run three times before and after, in turn, on 32 shared cores. It shows no difference beyond its noise, so "no slower" is likely but not shown.
+
+| | Before | After |
+|---|---|---|
+| Warm job, median of each run | 2.36, 2.04, 1.95 s | 2.55, 3.12, 1.59 s |
+| Its CPU for each GB | 10.5, 10.0, 9.4 s | 11.2, 9.9, 8.0 s |
+| Cold job | 6.14, 4.19, 3.59 s | 4.02, 3.55, 3.31 s |
+
 ## Options for sparing a map the header
 
 | Option | Verdict |
@@ -44,7 +52,7 @@ The record's chunks are small, so few of its rows are stored by column. `SameRow
 | Fix | Files |
 |---|--:|
 | Minus zero keeps its sign | 16 |
-| A repeated huge value is no total | 13, and splits of 6 more |
+| A repeated huge value is no total | 13, and the splits of some others |
 | [Texts are weighed against numbers](text-against-numbers.md) | 153 lost a doubt and none gained one; about 900 store another lead |
 
 **Huge doubles.** A sum's allowance for noise is 1e-13 of all its terms, so after one 1e300 every figure "matched". The evidence is now at most the log of how far the usual term stands above that noise, unless the figure is over twice the largest term.
