@@ -100,7 +100,7 @@ final class TotalSearch implements TotalFinder.RowTexts {
         fillBlock(rows, place, from, count);
       }
       if (!finder.addIfPlain(block, count)) {
-        addOneByOne(rows, places, from, count);
+        addOneByOne(places, from, count);
       }
     }
     hasLast = false;
@@ -121,7 +121,7 @@ final class TotalSearch implements TotalFinder.RowTexts {
     }
   }
 
-  private void addOneByOne(TableRows rows, int[] places, int from, int count) {
+  private void addOneByOne(int[] places, int from, int count) {
     for (row = from; row < from + count; row++) {
       for (int place : places) {
         figures[place] = block[place][row - from];

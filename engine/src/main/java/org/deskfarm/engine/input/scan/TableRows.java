@@ -196,7 +196,7 @@ public final class TableRows implements Row {
   public boolean isEmpty(Column column) {
     int place = places.of(column);
     TableColumn stored = place < storedColumns ? table.column(place) : null;
-    return stored != null && stored.hasForm()
+    return (stored != null && stored.hasForm())
         ? stored.isBlank(row) && stored.blanksAreEmpty()
         : peekText(column).isEmpty();
   }
