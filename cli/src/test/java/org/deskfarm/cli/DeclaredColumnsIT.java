@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,9 +43,11 @@ final class DeclaredColumnsIT extends InOwnFolders {
     load("sync");
     Files.delete(stored);
     file("src/" + next, "id,paid_amount\n2,200\n");
-    assertThatThrownBy(() -> load("sync")).hasMessageContaining("lacks the column paid");
-    assertThatThrownBy(() -> run("sync", local("src"), "~/t", "--settle=0s", "--keep-options"))
-        .hasMessageContaining("lacks the column paid");
+    for (String types : List.of(TYPES, "--keep-options")) {
+      assertThatThrownBy(
+              () -> run("sync", local("src"), "~/t", "--settle=0s", "--keep-both", types))
+          .hasMessageContaining("lacks the column paid");
+    }
     assertAnswer(SUM, "1,10");
   }
 

@@ -44,27 +44,27 @@ class HugeFiguresTest {
   void norDoTheyHideOneOfAnotherColumnOrOfHugeTerms() throws IOException {
     assertThat(
             OrdinaryTables.totalsIn(
-"""
-k,limit,paid
-A,1e300,120.55
-B,5,310.10
-C,1e300,77.31
-D,9,908.02
-E,2,41.40
-Jumla,,1457.38
-"""))
+                """
+                k,limit,paid
+                A,1e300,120.55
+                B,5,310.10
+                C,1e300,77.31
+                D,9,908.02
+                E,2,41.40
+                Jumla,,1457.38
+                """))
         .containsExactly(7L);
     assertThat(
             OrdinaryTables.totalsIn(
-"""
-k,paid
-A,1.2055e20
-B,3.101e20
-C,7.731e19
-D,9.0802e20
-E,4.14e19
-Jumla,1.45738e21
-"""))
+                """
+                k,paid
+                A,1.2055e20
+                B,3.101e20
+                C,7.731e19
+                D,9.0802e20
+                E,4.14e19
+                Jumla,1.45738e21
+                """))
         .containsExactly(7L);
     String mostlySmall = "A,1.25\nB,7.50\nC,1e20\n".repeat(5) + "D,2.25\nE,3.75\n";
     assertThat(OrdinaryTables.totalsIn("k,paid\n" + mostlySmall + "Jumla,5e20\n"))
