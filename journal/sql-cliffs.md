@@ -18,6 +18,7 @@ What is left is that sort: plain DuckDB took 0.46 s by `BETWEEN` and 0.03 by equ
 **Ranges and lanes.** An `ASOF` join sorted all of a map's rows to look up a few dozen bounds. A tree of `CASE` would be quick too, but the cutter knows only a stage's size, not its values.
 So `range_in_source` reads the bounds from a broadcast, as the Bloom filter's function does.
 A window's lanes use it with the partition's hash before the order. Sort keys of the partition itself would have been wrong: 1 month equals 30 days, and their keys differ.
+After those runs, rows of partitions with no lanes were spared the sort key, by a Bloom filter of the busy ones. That has not been timed.
 
 **Long `IN` lists.** At 50,000 values the planner's 256 MB ran out, and it now has 2 GB. Each task then took 10 s to bind 100,000 casts, on a busy machine, so a list of over 500 now reaches it as one text.
 Planning such a list still took 20 s there, in DuckDB's JSON. Showing DuckDB a shortened list was rejected: it folds constants, and could decide a condition on the short list.

@@ -71,7 +71,8 @@ A table is a path or a pattern in single quotes. A parameter, such as `$asof`, i
 | A partition, or a percentile's group, of over 8 tasks' worth | Cut into lanes by a sample. Each is told the totals of those before it |
 | All of a query on 30 MB and a million rows or less | One task |
 | `UNION ALL` | Each side keeps its own maps |
-| `LIMIT` | The first rows of each task, and then one task |
+| `LIMIT` | The first rows of each task, and then one task. A large one is a filter on `row_number` |
+| Any, after a task has run out of memory | [Stepwise](sql-stepwise.md) |
 | `ORDER BY` | Ranges from a sample, unless one task can hold the answer |
 | A `WITH` that is read twice | Stored once, unless it only filters a table |
 | `WITH RECURSIVE` | Each task runs the rounds for its own rows, if no row bears on another and all else is small. Otherwise one task does |

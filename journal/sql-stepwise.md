@@ -51,6 +51,7 @@ A join with no equality costs the product of its sides' parts: with 64 MB, an `A
 ## What can still fail
 
 - The rows of one key in `list`, `lag` and the like. That takes both tries to find out. Lanes that overlap could spread `lag` and short frames, but aren't built.
+- A constant of millions of values, as in `SELECT unnest(range(30000000))`, which the planner works out whole. It is refused, after up to a minute.
 - A page of a Parquet file that is larger than a task's memory.
 - A sort of over 4,096 ranges that each pass a task's memory, or one whose keys are a hundredth of that memory and differ only near their ends.
 - A recursion that joins a large table or whose rows bear on each other, and a `FULL ASOF` join's busy key.

@@ -51,17 +51,24 @@ public final class QueryPlanner implements AutoCloseable {
           // A wide PIVOT would otherwise be an operator of its own, and not filtered totals.
           "SET pivot_filter_threshold = 100000");
 
+  private final long memoryBytes;
   private TextDatabase database;
+  private boolean outOfMemory;
 
   /** Takes over a new database. */
   public QueryPlanner(TextDatabase database) {
+    this(database, MEMORY_BYTES);
+  }
+
+  QueryPlanner(TextDatabase database, long memoryBytes) {
+    this.memoryBytes = memoryBytes;
     this.database = prepared(database);
   }
 
-  private static TextDatabase prepared(TextDatabase database) {
+  private TextDatabase prepared(TextDatabase database) {
     FragmentSettings.withOnly(PASSES).forEach(database::run);
     SETTINGS.forEach(database::run);
-    database.lockDown(MEMORY_BYTES);
+    database.lockDown(memoryBytes);
     return database;
   }
 
@@ -355,6 +362,15 @@ public final class QueryPlanner implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       // The line that DuckDB quotes is of the planner's own statement.
       String message = TextDatabase.withoutStatement(String.valueOf(e.getMessage()));
+      // A trial that runs out of memory is passed over, but has ended the transaction.
+      outOfMemory =
+          message.startsWith("Out of Memory")
+              || (outOfMemory && message.contains("transaction is aborted"));
+      if (outOfMemory) {
+        throw new RefusedStatementException(
+            "The statement's constants are too large to plan. Put a long list in a table, and write"
+                + " FROM range(N) for a long series.");
+      }
       boolean noTable =
           message.contains("Table with name") || message.startsWith("Permission Error");
       throw new RefusedStatementException(

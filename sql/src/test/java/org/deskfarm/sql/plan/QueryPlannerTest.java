@@ -10,11 +10,16 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.query.FragmentSettings;
 import org.deskfarm.query.QueryExplanation;
 import org.deskfarm.query.SqlText;
+import org.deskfarm.sql.run.DuckDbDatabase;
+import org.deskfarm.sql.run.TestLibrary;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +34,18 @@ class QueryPlannerTest {
           .with(
               "/it's \"odd\"/*.csv",
               "SELECT 5 AS \"a \"\"b\"\"\", 'x' AS \"select\", 6 AS column0");
+
+  @Test
+  void aConstantThatIsTooLargeToPlanIsNamedAsTheCause() {
+    try (var planner = new QueryPlanner(new DuckDbDatabase(TestLibrary.DUCKDB), 20_000_000)) {
+      CutLimits limits = Twins.Limits.ONE_TASK.limits;
+      Function<String, QueryTable> none = _ -> QueryTable.getDefaultInstance();
+      assertThatThrownBy(() -> planner.plan("SELECT unnest(range(300000))", Map.of(), none, limits))
+          .hasMessageContaining("too large to plan");
+      assertThat(planner.plan("SELECT 1 AS one", Map.of(), none, limits).getNamesList())
+          .containsExactly("one");
+    }
+  }
 
   @ParameterizedTest
   @CsvSource(
