@@ -35,6 +35,7 @@ final class RepeatedHeaders {
   private final TextOptions options;
   private final NullWords nullWords;
   private final int[] hashes;
+  private final long initials;
   private final int longest;
   private final boolean allAscii;
 
@@ -53,6 +54,10 @@ final class RepeatedHeaders {
     longest = written.stream().mapToInt(String::length).max().orElse(0);
     hashes =
         named(written).stream().mapToInt(name -> hash(Text.of(name), longest)).sorted().toArray();
+    initials =
+        named(written).stream()
+            .mapToLong(name -> initial(Text.of(name)))
+            .reduce(0, (a, b) -> a | b);
     allAscii = written.stream().flatMapToInt(String::chars).allMatch(c -> c < 0x80);
   }
 
@@ -68,7 +73,20 @@ final class RepeatedHeaders {
         return true;
       }
     }
-    return !field.isEmpty() && Arrays.binarySearch(hashes, hash(field, longest)) >= 0;
+    return !field.isEmpty()
+        && (initials & initial(field)) != 0
+        && Arrays.binarySearch(hashes, hash(field, longest)) >= 0;
+  }
+
+  /** A bit for the first byte that its {@link #hash} takes in, or for there being none. */
+  private static long initial(Text text) {
+    for (int i = 0; i < text.length(); i++) {
+      byte next = text.byteAt(i);
+      if (next > 0 && Character.isLetterOrDigit(next)) {
+        return 1L << Character.digit(next, Character.MAX_RADIX);
+      }
+    }
+    return 1;
   }
 
   /**
