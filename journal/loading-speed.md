@@ -49,4 +49,6 @@ A load of hours would hide the warm-up, but none was run, nor any on separate ma
 
 ## What is left
 
+[A later round](quick-put.md) took these up.
+
 No method has over 6%. Untried: a keyed hash in place of SHA-256, taking row ends from the splitter instead of scanning twice, and a start-up cache that has been trained on a large put.
