@@ -34,7 +34,8 @@ The unit is a slot's time, and not the machine's cores. `/proc/stat` would count
 | Free slots beside a transfer | Stopwatches round the PC's syncs and its questions to the leader; then whether bytes moved in the last half second |
 | Free slots with nothing to do | The leader's fault if a first try comes next. If a backup or a rerun comes, no leader could have given it sooner, so the order says which it is |
 
-Two things are estimates. A PC that finishes after the 90% has its sums cut in proportion. And a store that waits for another PC's disk shows as sending or as `other_pcs`, since only the PC's own syncs are timed.
+Three things are estimates. The peer's own CPU time counts as sending, as far as tasks waited for a core. That takes in its compiler and a seat's work: a first job of scripts on three fresh peers showed 15% sending with no data to send, and the second 3%.
+A PC that finishes after the 90% has its sums cut in proportion. And a store that waits for another PC's disk shows as sending or as `other_pcs`, since only the PC's own syncs are timed.
 
 ## Slower, or more work
 
@@ -49,6 +50,8 @@ A PC is also slower if its tasks were kept from the cores more than the median P
 | The wait for cores counted only for a PC with one task, and only once it had had 50 ms of CPU | `ExplainIT` once found a PC that ran a twentieth of the time called `more_work`. Which of the two rules did it was not traced | It always counts, after a second in the slots |
 | A slow PC's loss was reckoned from its tasks that had ended | A throttled PC went unnamed again, in a job whose two backups won. Its own two tasks seem to have run until the commit | From all its slots' time |
 | A waiting PC was explained by its largest share | "It lost most time in tasks that slept", where all slept alike | By its largest excess over the mean PC |
+
+A real peer whose scripts were stopped for 75 ms in every 175 or so was found to take "1.6 times as long as most PCs", and the same job without that had no such finding. Its reason among the last PCs was `fault`, probably because an attempt there gave no result.
 
 ## The join
 
