@@ -41,6 +41,11 @@ All are simulated twentieths with seed 1. The first three rows' nights had 0.5.0
 | With [waking ahead](waking-ahead.md) and this | 20 | 45 | 4.26 | 5.05 | 11.9 |
 | A floor dark, likewise. The manual had 41 minutes and 4.27 | 20 | 39 | 4.05 | 4.58 | 8.2 |
 
+**With a floor dark, the night after the load is not safe.** In seed 1 it was on time, but by [the odds](dark-nights.md) would have been missed with every real chunk; without these moves the odds were good, and it took 106 minutes.
+Seed 2 missed it with and without them, and ended the day with a disk at 99%, against 86%. Neither difference was traced.
+
+**What evening out gains the job by itself was not measured** for the chosen rules, nor how even the first two buildings become. The last row of the first table has leases and lists of depots too.
+
 ## Why the campus slowed from 19.6 to 24.6 minutes
 
 **It was not traced.** No old commit was played. Ten of the 128 commits between the two touch the model, the balance or the shares, and four of those change how bands are cut.

@@ -42,9 +42,25 @@ The Office's other four runs, and the Fleet's second storm, were not played.
 - **A new leader costs the model 2 s, and really 10.** Its code is never cold, its machine runs no tasks, and handshakes are free.
 - The sleepers' miss was not traced.
 
+**With leases and lists of depots** the model gave the Office 36.6 s, with the same options, and real peers on other machines took 27.6: **+33%**. Its leader went from 16.0 to 10.2 billion steps, so it does follow the code.
+But that is 0.69 ms a map, and the real one took 0.33. Those machines' workers were a fifth quicker too, which explains only part. So the price of a step, or of a message, may be up to twice too high. Measure both on one real leader before trusting the figures below.
+
 **Peers that share a machine** needed only pooled cores and disks. The product's own `CoreSharing` then keeps a fifth of them on duty, as it does there.
 
 **Desks' test changed its reference.** The model wrote every gathered piece to disk, as `d0213ab` did, and was held to that build's 110 s. It now keeps 1 GB a slot in memory, as peers have since, and is held to the later build's 94 s.
+
+## The office's night
+
+4,000 PCs and 60 TB at 18:00, with leases and lists of depots: **530 s**, where the roofline is 245. With 0.5.0 and an uncharged leader it was 365.
+
+| | Maps | Reduces |
+|---|---|---|
+| Half of the PCs had finished; 90%; the last | 398; 410; 424 s | 487; 490; 496 s |
+| Slots computing; slowed; awaiting input; storing; with no task | 20; 3; 1; 31; 45% | 76; 4; 4; 5; 11% |
+| Cores; disks; the leader's thread | 35; 50; 98% | 81; 17; 91% |
+| The last 1% of the tasks began at, and spent longest | 373 s; running | 478 s; running |
+
+The PCs wait for the leader. From the last reduce to the client's answer took 34 s more, with the leader still over 90% busy; that was not traced.
 
 ## The company
 
@@ -61,6 +77,10 @@ Uncharged, the same night had 22% mapped at 6 minutes.
 | Repair chooses a target, and then finds its link booked | 9 to 13% | Left |
 
 The first two are in no later profile's first rows. With the third, and with [even disks](even-disks.md), a twentieth's leader went from 85% busy to 58%.
+
+## What it caught
+
+Once writers chose their own depots, a test's night took 76 s in place of 50. Its floors have 48 PCs on one switch and 2 on another, and those two got a copy of every run. A large job now ignores such a switch, and the night takes 42 s.
 
 ## A wrong guess
 
