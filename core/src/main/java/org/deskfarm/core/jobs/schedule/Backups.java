@@ -17,6 +17,7 @@ import org.deskfarm.core.jobs.layout.Bands;
 import org.deskfarm.core.jobs.layout.Crossings;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,8 @@ final class Backups {
     List<Attempt> earlier =
         attempts.stream()
             .filter(each -> each.id < backup.id && !each.task.getSample())
+            // One that is still fetching holds nothing that the backup could have lacked.
+            .filter(each -> each.stage != Stage.FETCHING)
             .filter(each -> Tasks.overlap(each.task, backup.task))
             .toList();
     earlier.forEach(each -> unrivalled.add(each.id));
