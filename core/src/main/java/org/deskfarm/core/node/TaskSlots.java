@@ -170,7 +170,7 @@ public final class TaskSlots {
           .getFailureBuilder()
           .setBlame(TaskFailure.Blame.HOST)
           .setMessage(TaskMemory.objection(ticket.memory, memoryAllowance));
-      ticket.close(refusal);
+      ticket.close(refusal.build());
     }
   }
 
@@ -316,7 +316,8 @@ public final class TaskSlots {
     }
 
     /** The attempt is over, in whatever way. */
-    public void close(AttemptDone.Builder done) {
+    public void close(AttemptDone ended) {
+      AttemptDone.Builder done = ended.toBuilder();
       if (unmeasured && done.getResult().hasOutput()) {
         done.getResultBuilder()
             .getOutputBuilder()

@@ -143,7 +143,7 @@ final class PretendWork extends ModelTasks<PretendWork.Cursor> {
     private void close(AttemptDone.Builder result) {
       if (!over) {
         over = true;
-        ticket.close(result);
+        ticket.close(result.build());
       }
     }
   }

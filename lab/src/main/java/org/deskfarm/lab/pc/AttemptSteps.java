@@ -123,7 +123,7 @@ public abstract class AttemptSteps implements ModelTasks.Running {
       unstored.forEach(each -> each.write.interrupt());
       station.chooser.grace().attemptEnded();
       ended(result);
-      ticket.close(result);
+      ticket.close(result.build());
     }
   }
 

@@ -107,11 +107,13 @@ final class AttemptRun implements Runnable {
     } finally {
       tools.transfers().grace().attemptEnded();
       logTimes();
-      tools.loop().execute(() -> ticket.close(done));
+      // Even reading a builder changes it, so the loop must not share this thread's.
+      AttemptDone ended = done.build();
+      tools.loop().execute(() -> ticket.close(ended));
       if (order.hasBand()) {
         space.gathering(order.getBand()).release(task.getAttempt());
       }
-      if (done.getResult().hasOutput()) {
+      if (ended.getResult().hasOutput()) {
         space.giveBack(folders);
       } else {
         folders.delete();
