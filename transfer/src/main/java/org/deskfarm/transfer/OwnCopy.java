@@ -74,7 +74,7 @@ final class OwnCopy {
     } catch (DamagedObjectException e) {
       damage = e;
     } catch (RuntimeException e) {
-      // Uncaught, it would stop the whole peer and not only this write.
+      // It fails the write, as it would on the thread of the writer.
       bug = e;
     } catch (IOException | InterruptedException e) {
       outcome = Chain.failure(self, String.valueOf(e.getMessage()));
