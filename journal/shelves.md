@@ -53,6 +53,16 @@ Waves on 60 real peers gave right answers, with no map run again, through an exo
 **A flaw that was found by reading,** after the first version: an untried successor seemed quicker than any depot that took over a second. Overload would have scattered
 runs over all peers, and each reader would have connected to each. A successor now counts as no quicker than the slowest depot.
 
+## Open: a new leader chooses other depots
+
+On 4,000 real peers, with leases too, a calm job took 27.6 s and made 24,000 new connections. **With its leader killed it took 45.4 s and made 207,000.**
+The cause has not been traced, and new homes may share in it. By reading, this design has a gap there. The old one preferred peers that already held many runs. This one
+relies on every leader ranking the machines alike, which holds only once all peers have joined, and `DepotsTest` tries only that case. A new leader books depots at its first order,
+from whichever peers of each machine have come, and then replaces the writers' good lists.
+
+The likely cure is for writers to name their depots when they join, and for the booking to adopt them. A smaller one is to send no lists for an inherited job until the roster
+has settled, and to prefer the peer of each machine that holds most runs.
+
 ## Not built: shelves that heal themselves, and readers with no feed
 
 A lost run is still noticed and copied by the leader. In the simulator's storms about one loss a second goes on to the end of the job. Each costs 2 to 6 s, and every
