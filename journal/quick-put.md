@@ -27,10 +27,9 @@ The rest is async-profiler's, and was compared by way of zstd's share, which no 
 | AES-GCM's tags stand for a chunk's bytes in the digest for resuming | The digest | 1.11 | 0.47 |
 | Line ends and quotes by vector code; one CRC pass for two | Cutting | 1.70 | 1.10 |
 | That CRC is taken block by block with the scan | Cutting | 1.13 | 0.97 |
-| A worker's compiler thresholds, for 1.5 GB | The client | 22.3 | 20.7 |
 | Text with no tables goes to the judge as it was read, in a file of words | The judge's thread | 11.2 | 8.9 |
 
-The two rows for the client are single runs of the whole command on 1.5 GB, with its start and its compiling. The last row takes the decoding out of one profile.
+The row for the client has single runs of the whole command on 1.5 GB, with its start and its compiling. The last row takes the decoding out of one profile.
 
 **Small files.** No loop was slow; the judge was using exceptions, date formatters and patterns to learn that a word is no number. Each got a test that takes a glance and is exact:
 a date has two numbers or eight digits, an amount has no letters, a currency has three at most. The judge fell from 8.3 ms a file to 3.3, and now uses up to eight cores.
@@ -57,6 +56,8 @@ On the Ice Lake those came to about a fifth together; here they are 3%. The EPYC
 | Tried | Result |
 |---|---|
 | GMAC proper, with the bytes as associated data | 0.60, since Conscrypt copies them to a new array. Encrypting and keeping only the tag is quicker |
+| A worker's compiler thresholds | 20.7 against 22.3 for 1.5 GB, with four puts starving each other's compilers, and we landed it. The table above has it. On the quiet machine 6 GB then took 69, 63 and 59 CPU seconds with it, and 60, 60 and 60 without. Undone |
+| No limits on inlining, there | 69, 69 and 66 |
 | Huge pages | 16.2, 15.8 and 17.0 s against 16.4, 17.4 and 16.1, on the quiet machine |
 | A young generation of 64 or 128 MB; still less inlining | No gain. A put of 4.5 GB makes no young collection at all |
 | Reading back numbers only, without spelling the rows | Not built. It would save 1.3, but would no longer prove that the text comes back |

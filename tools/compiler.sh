@@ -23,13 +23,7 @@ choose_compiler() {
       ;;
     # Inlining less makes their loops as fast, and compiled much sooner. Chunks' buffers last, so
     # the collector needn't copy them. See journal/loading-speed.md.
-    put | sync)
-      compiler_options+=(-XX:InlineSmallCode=500 -XX:FreqInlineSize=150 -XX:PretenureSizeThreshold=6m)
-      # As in a worker, only what runs for each value is optimised, and each loop only once.
-      compiler_options+=(-XX:Tier4InvocationThreshold=60000 -XX:Tier4CompileThreshold=200000)
-      compiler_options+=(-XX:Tier4MinInvocationThreshold=10 -XX:Tier4BackEdgeThreshold=3000000)
-      compiler_options+=(-XX:Tier3MinInvocationThreshold=2 -XX:Tier3CompileThreshold=4000)
-      ;;
+    put | sync) compiler_options+=(-XX:InlineSmallCode=500 -XX:FreqInlineSize=150 -XX:PretenureSizeThreshold=6m) ;;
     sql | run | stream | job | ls | mv | rm | trash | fsck | status | df)
       compiler_options=(-XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=10)
       ;;
