@@ -53,6 +53,9 @@ A first version made that worse: each pass gave 100 peers one map each before it
 
 On 60 real peers with 4 GB, a calm job took 8.6 s, an exodus 1.30 times that and a storm 1.36, with right answers and no map run again. That is one run on the same busy machine, and with three maps for each peer it hardly fills a lease.
 
+On 4,000 real peers, with leases and the depots' lists together, a calm job took 27.6 s, where 0.5.0 took 55 on other machines. The leader spent **0.33 ms a map and was 70% busy,** against targets of 0.15 and 40%.
+With default options, and so 9,510 maps, it took 27.4 s, so the number of maps no longer sets the time. **A killed leader still cost 18 s,** in one run. That job opened 207,000 connections and a calm one 24,000, which points at the successor's new depots and homes.
+
 ## The compiler
 
 What is left is spread thinly over protobuf, hash tables and streams, so only the optimising compiler halves it. But a JVM can't be given that once it runs, and nobody knows at its start which peer will lead.
@@ -78,6 +81,7 @@ Not tried: giving one peer in sixteen both compilers and moving the seats to tho
 
 ## Open
 
+- A successor should keep the depots and homes that the peers have. By arithmetic, a lease in so short a job is also well under 5 s for most of it.
 - A leader is sure of who has left only after 2 s and 1.5 ms for each peer, if anyone is missing. Peers that are not connected to the heir still take turns.
 - A job of lower priority that wants over a quarter of the slots ends the leases of the one above it.
 - Reduces are not leased, and ask where to store.

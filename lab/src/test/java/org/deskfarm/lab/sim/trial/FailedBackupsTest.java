@@ -3,6 +3,8 @@ package org.deskfarm.lab.sim.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.deskfarm.format.wire.JobFigures;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
 
 /** Some tasks can't run twice at once, as when they take a lock or a licence. */
 class FailedBackupsTest {
@@ -14,6 +16,19 @@ class FailedBackupsTest {
   @EverySeed
   void aJobMayForbidBackups(long seed) {
     assertThat(runWithOneLateTask(seed, true).getBackupAttempts()).isZero();
+  }
+
+  @EverySeed
+  void theFailuresCountWhileTheFirstAttemptCannotFetch(long seed) {
+    var scene = new Scene(seed, 12);
+    long job = scene.submit(scene.job(Code.Kind.BROKEN, 1_000, 0).clearInputs().setMaps(1));
+    ModelAttempt first = scene.awaitAttempt(_ -> true);
+    first.pc.defect = Pc.Defect.DROPS_STREAMS;
+
+    JobStatus ended = scene.awaitEnd(job);
+
+    assertThat(ended.getState()).isEqualTo(JobState.FAILED);
+    assertThat(ended.getFigures().getFailedAttempts()).isEqualTo(4);
   }
 
   /** Any second attempt at that task fails. */
