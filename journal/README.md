@@ -9,6 +9,8 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 
 ## Where we began
 
+- [Where the time goes](where-the-time-goes.md) at full size, beside the limit
+- [How PCs measure their slots](measuring-slots.md) for `job explain`
 - [What we take from Hadoop, volunteer computing and DHT stores](prior-art.md), and what we don't
 - [The first run](first-run.md), which later versions are measured against
 - [Measuring fairly](measuring.md) beside Spark and Hadoop
@@ -22,6 +24,11 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 
 ## A right answer
 
+- [No doubted output counts](doubts.md)
+- [Inference gives a plan, and readers obey it](reading-plans.md)
+- [When a column of text is in doubt](text-against-numbers.md)
+- [Columns in folders' names](folder-columns.md)
+- [A declared column may come late, but may not go](lost-columns.md)
 - [A day is one export](whole-days.md)
 - [Rights that hold through every command](rights-that-hold.md)
 - [What gives way to a quota](quota-leftovers.md)
@@ -62,6 +69,8 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 
 ## The coordinator
 
+- [Leases](leases.md), and what a map costs the leader
+- [How often an exodus takes the seats](seats-in-an-exodus.md)
 - [A name on three PCs](three-pcs.md) before it is acknowledged
 - [When history is a tree](branches.md): restores, clones and recovery, and [the rules of recovery](recovery-rules.md)
 - [A bookmark](bookmark.md) that tells a restored log from an original, and [the seats' limits](seat-limits.md) that remain
@@ -87,6 +96,9 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 
 ## The store
 
+- [A quicker put](quick-put.md), and its floor
+- [Evening out the disks](even-disks.md)
+- [Dealing chunks in groups](dealing-in-groups.md), a design that is not built
 - [Reading before giving up](sound-copies.md) a copy or parity
 - [Ids that outlive the log](object-ids.md)
 - [Versions of a name](versions-of-a-name.md) that no clock can confuse
@@ -110,6 +122,9 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 
 ## Moving bytes under churn
 
+- [Writers choose their own holders](shelves.md)
+- [What a map costs its peers](peer-costs.md)
+- [Four tries at shorter tails](short-tails.md), none of them kept
 - [The shuffle's layout](shuffle-layout.md), whole or striped, and what syncing it costs
 - [Kept state](kept-state.md): mapping only the new claims
 - [The next night](next-night.md): its roofline, and what closed the gap
@@ -151,6 +166,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 
 ## The engine
 
+- [A worker's fixed and cold costs](task-overheads.md)
 - [Storing CSV by column](tables.md)
 - [Decimals, blanks and dates by column](spellings-by-column.md)
 - [Reading files as they were meant](reading-files.md): headers, quotes and encodings
@@ -174,6 +190,8 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 
 ## SQL
 
+- [A query that doesn't fit starts again](sql-stepwise.md)
+- [Range joins, sorts, a window's busy key and long lists](sql-cliffs.md)
 - [SQL's front end: whose plan, and how much of the optimiser](sql-front-end.md)
 - [SQL's cutter, and its seam with the runtime](sql-cutter.md)
 - [Running a query's stages from the log](sql-chain.md)
@@ -197,6 +215,8 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 
 ## Living in an office
 
+- [Charging the modelled leader](honest-night.md), and the model against three real beds
+- [Waking PCs before the job](waking-ahead.md)
 - [Giving a PC back](owners.md) within two seconds
 - [Who signs certificates](who-signs.md), and how a revocation travels
 - [Keeping jobs from the peer's key](confining-jobs.md)
