@@ -13,6 +13,10 @@ public final class SplittingOptions {
   /** What {@code --allow} may say of a job's programs, rather than of its input. */
   public static final String ERRORS = "errors";
 
+  /** For the help of the commands that run a job. The others refuse {@link #ERRORS}. */
+  public static final String ERRORS_HELP =
+      "--allow errors takes a task's output though a program in it had an error.";
+
   @Option(
       names = "--delimiter",
       paramLabel = "C",
@@ -37,7 +41,7 @@ public final class SplittingOptions {
       split = ",",
       description =
           "Read what would be refused as doubtful: totals, lookalikes, trailing, blanks, breaks or"
-              + " utf8. For a job, errors takes a task's output though a program in it had one.")
+              + " utf8.")
   private List<String> allowed = new ArrayList<>();
 
   /**

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.deskfarm.cli.command.SplittingOptions;
 import org.deskfarm.client.JavaJob;
 import org.deskfarm.engine.job.InvalidJobException;
 import org.deskfarm.format.wire.ShippedFile;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Parameters;
 /** {@code deskfarm run}. */
 @Command(
     name = "run",
+    footer = SplittingOptions.ERRORS_HELP,
     description = "Run a Java job, and wait for its commit.",
     customSynopsis = {
       "deskfarm run risk --input REMOTE --output REMOTE [OPTIONS]",

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.deskfarm.cli.command.SplittingOptions;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.engine.job.InvalidJobException;
 import org.deskfarm.engine.stream.CommandWords;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Option;
           + " -file and -numReduceTasks, work too."
     },
     preprocessor = HadoopOptions.class,
+    footer = SplittingOptions.ERRORS_HELP,
     customSynopsis = {
       "deskfarm stream --mapper CMD [--combiner CMD] [--reducer CMD]",
       "         [--files A,B] --input REMOTE --output REMOTE [OPTIONS]"

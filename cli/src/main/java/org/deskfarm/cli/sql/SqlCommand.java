@@ -52,6 +52,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "sql",
     preprocessor = SqlCommand.LeadingComments.class,
+    footer = SplittingOptions.ERRORS_HELP,
     description = "Run a SELECT on stored tables, and print or store its answer.",
     customSynopsis = {
       "deskfarm sql \"SELECT count(*) FROM '/claims'\" [OPTIONS]",
