@@ -144,10 +144,21 @@ final class WholeDaysIT extends InOwnFolders {
   }
 
   @Test
-  void anUndatedFileCountsAsLackingOnlyIfItCameFromASource() throws Exception {
+  void anUndatedFileThatOnlyAPutStoredIsNotDoubled() throws Exception {
+    Path rates = file("export/rates.csv", ROW);
+    run("put", rates, "~/t/rates.csv");
+    Files.delete(rates);
+    file("export/rates_v2.csv", "policy,premium\nP1,650\n");
+
+    assertThatThrownBy(() -> sync()).hasMessageContainingAll("rates.csv", "--keep-both");
+    assertAnswer("SELECT count(*), sum(premium) FROM '~/t'", "1,640");
+  }
+
+  @Test
+  void anUndatedFileCountsAsLackingUnlessAJobWroteIt() throws Exception {
     Path rates = file("export/rates.csv", ROW);
     sync();
-    run("put", file("own.csv", ROW + "P2,85\n"), "~/t/own.csv");
+    run("stream", "--mapper=cat", "--reducers=0", "--input=~/t/rates.csv", "--output=~/t/report");
     file("export/may.csv", "policy,premium\nP3,7\n");
     sync();
     Files.delete(rates);

@@ -175,9 +175,8 @@ final class SyncPlan {
       step.onlyStored.add(file);
       if (file.getSize() > 0 && isData(file.getName())) {
         int day = stored.dayOf(file.getName());
-        // What no sync has seen, such as a job's output in this folder, has only a date to tie it
-        // to the source.
-        if (file.getStamp() != 0 || day != Days.UNDATED) {
+        // A job's output in this folder has only a date to tie it to the source.
+        if (!file.getOfJob() || day != Days.UNDATED) {
           lackedByDay.computeIfAbsent(day, _ -> new ArrayList<>()).add(file);
         }
         leftBehind

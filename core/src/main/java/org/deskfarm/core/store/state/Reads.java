@@ -163,6 +163,7 @@ public final class Reads {
                   .setStamp(stored.stamp)
                   .setPlace(stored.place)
                   .setSize(manifest.size())
+                  .setOfJob(stored.stamp == 0 && isInOutput(path, catalogue.names))
                   .setLost(catalogue.holdings.hasLostChunk(manifest));
           Manifest.Builder head = manifest.head();
           if (head.hasReading()) {
@@ -178,6 +179,11 @@ public final class Reads {
         return page;
       }
     };
+  }
+
+  private static boolean isInOutput(String file, Namespace names) {
+    Inode folder = names.find(Paths.parent(file));
+    return folder != null && folder.origin != null;
   }
 
   /** What is in the named folder, or in each folder that matches; a file stands for itself. */
