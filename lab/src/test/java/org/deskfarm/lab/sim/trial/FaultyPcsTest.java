@@ -90,6 +90,44 @@ class FaultyPcsTest {
     assertWholeOrFailed(scene.awaitEnd(job), Lack.ONLY_DOUBT, false);
   }
 
+  @EverySeed
+  void norAreAllTheOthersBelievedWhenTheOnlySoundPcAndTheLeaderLeave(long seed) {
+    var scene = new Scene(seed, 9);
+    Pc leader = scene.office.leader();
+    Pc sound = scene.office.pcs.stream().filter(pc -> !pc.equals(leader)).toList().getLast();
+    List<Pc> faulty = scene.office.pcs.stream().filter(pc -> !pc.equals(sound)).toList();
+    equip(scene, faulty, Lack.ONLY_DOUBT, task -> needs(task, 2));
+    sound.slowness = 5;
+    long job = scene.submit(scene.generator(500, TASKS));
+    scene.office.ledger.jobs.mayFail.add(job);
+    scene.awaitWinners(job, false, 1);
+
+    sound.leave();
+    leader.crash();
+    scene.office.timeline.runFor(3 * Timing.NAP_MILLIS);
+    sound.start();
+
+    assertWholeOrFailed(scene.awaitEnd(job), Lack.ONLY_DOUBT, true);
+  }
+
+  @EverySeed
+  void pcsThatHaveDoneManyEasyTasksAreNotBelievedOnAHardOne(long seed) {
+    var scene = new Scene(seed, 8);
+    List<Pc> faulty = scene.office.pcs.subList(0, 5);
+    scene.office.pcs.forEach(pc -> pc.slowness = faulty.contains(pc) ? 1 : 3);
+    equip(scene, faulty, Lack.ONLY_DOUBT, task -> task.getSplits(0) % 8 == 7);
+    long job = scene.submit(scene.generator(500, 64));
+    scene.office.ledger.jobs.mayFail.add(job);
+
+    JobStatus end = scene.awaitEnd(job);
+
+    if (end.getState() == JobState.COMMITTED) {
+      assertThat(end.getFigures().getOutputRecords()).isEqualTo(64);
+    } else {
+      assertThat(end.toString()).contains("command not found", "--allow errors");
+    }
+  }
+
   private static boolean needs(TaskName task, int every) {
     return task.getSplits(0) % every == 0;
   }

@@ -114,12 +114,15 @@ class NeedlessRerunsTest {
                     == 2);
   }
 
-  /** The story needs a run whose holders don't have all the copies of a part, as in most seeds. */
+  /**
+   * The story needs a run whose holders don't have all the copies of a part, as some seeds have.
+   */
   @Test
   void outputThatOnlyAFinishedBandNeededIsNotMadeAgain() {
-    assertThat(LongStream.rangeClosed(1, 10).anyMatch(NeedlessRerunsTest::loseAFinishedBandsRun))
+    assertThat(
+            LongStream.rangeClosed(1, 10).filter(NeedlessRerunsTest::loseAFinishedBandsRun).count())
         .as("the story could be played")
-        .isTrue();
+        .isPositive();
   }
 
   private static boolean loseAFinishedBandsRun(long seed) {
