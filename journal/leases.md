@@ -51,6 +51,8 @@ A peer that is connected to [the heir](heirs.md) now greets it at once, where it
 **Leases alone gained nothing.** Each map still waited for the leader to place its run, and a leader that is behind can't fill a lease.
 A first version made that worse: each pass gave 100 peers one map each before it leased any, so the peers came straight back. Half of all maps were still dealt singly.
 
+The finished build, run from its package beside the whole test suite, did 961 a second at 0.61 ms, and a killed leader stopped it for 6.9 s. That is worse than 0.5.0's 4.4 s, on a busier machine. The two have not been run in turn on a quiet one.
+
 On 60 real peers with 4 GB, a calm job took 8.6 s, an exodus 1.30 times that and a storm 1.36, with right answers and no map run again. That is one run on the same busy machine, and with three maps for each peer it hardly fills a lease.
 
 On 4,000 real peers, with leases and the depots' lists together, a calm job took 27.6 s, where 0.5.0 took 55 on other machines. The leader spent **0.33 ms a map and was 70% busy,** against targets of 0.15 and 40%.
