@@ -55,7 +55,7 @@ The finished build, run from its package beside the whole test suite, did 961 a 
 
 On 60 real peers with 4 GB, a calm job took 8.6 s, an exodus 1.30 times that and a storm 1.36, with right answers and no map run again. That is one run on the same busy machine, and with three maps for each peer it hardly fills a lease.
 
-On 4,000 real peers, with leases and the depots' lists together, a calm job took 27.6 s, where 0.5.0 took 55 on other machines. The leader spent **0.33 ms a map and was 70% busy,** against targets of 0.15 and 40%.
+On 4,000 real peers, with leases and the depots' lists together, a calm job took 27.6 s, where 0.5.0 took 37 and 39 [on the same machines](where-the-time-goes.md#the-run), at 0.49 ms a map. The leader spent **0.33 ms a map and was 70% busy,** against targets of 0.15 and 40%.
 With default options, and so 9,510 maps, it took 27.4 s, so the number of maps no longer sets the time. **A killed leader still cost 18 s,** in one run. That job opened 207,000 connections and a calm one 24,000, which points at the successor's new depots and homes.
 
 ## The compiler

@@ -45,3 +45,67 @@ No bed had a long tail. Each asked for a different cure:
 **The question for 200 machines.** With stand-ins on one machine the leader's cost for each map has fallen. But stand-ins move no bytes, and one machine can't hold 4,000 real peers.
 So: how much of the Office's time was really the leader's, and what stands behind it? And why did three of 4,000 peers halt on an internal error, which no smaller bed has shown?
 The Fleet can't answer either, since its cores are already full.
+
+### The run
+
+The Office, on 200 machines of four cores with 20 Gb/s between the floors. It took 456 core-hours. Three builds ran on the same machines, one after another and not alternately, since each needs its own load.
+
+- **A** is a draft with leases, writers' own lists of depots, the time table and the reading plans.
+- **B** is A with the halt below fixed, and with one line that keeps writers on their depots when all of those are slow. It started from A's disks.
+- **0.5.0** is 0d02095e.
+
+Plain TCP cost 7.5 CPU s/GB there, which makes **the limit 4.0 s.** Every answer was read back and right, by its totals and 59,510 sampled lines, or had a right one's digest.
+
+| Seconds, every run | 0.5.0 | A | B |
+|---|---|---|---|
+| First job after the load | 42.0 | 39.9 | |
+| Cold, with all peers started again | | | 44.6 |
+| **Calm,** in their order | **38.9, 37.3** | **28.0, 27.6** | **35.1, 26.3** |
+| Default options: 9,510 maps | | 27.4 | |
+| The leader is killed | 53.5 | 45.4 | |
+| The leader is frozen | | | 46.9 |
+| 30% crash; 1,200 departures, and 51 maps run again | | | 42.7 |
+| Peers that halted | 0 | 8, 12, 3, 1 and 9 | 0 |
+
+**The gain is 1.4 times,** and 1.1 in the worst run. The target is 3.
+
+**A wrong guess:** until the release had run we took it for 2 times, against the 55 s above. These machines were simply quicker.
+
+| The last calm job of each | 0.5.0 | B |
+|---|---|---|
+| Seconds; over the limit | 37.3; 9.4 | 26.3; 6.6 |
+| Maps: half of the PCs, 90%, the last | The last at 27.7 | 15.7, 16.5, 17.4 |
+| Reduces, likewise | Committed at 35.5 | 20.5, 21.7, 24.1 |
+| Cores in the maps, %: workers, peers, kernel, stolen, idle | 11, 23, 16, 8, 41 | 19, 31, 21, 10, 19 |
+| In the reduces | 23, 11, 11, 7, 48 | 39, 16, 13, 7, 25 |
+| Slots in the maps, %: computing, sending, disk, waiting | Not measured | 18, 27, 0, 54 |
+| Of that waiting: for the leader, a core, other PCs, other tasks | | 30, 13, 4, 6 |
+| Slots in the reduces | | 38, 19, 0, 42 |
+| Of that waiting | | 4, 14, 0, 24 |
+| Why the last three were last, in each phase | | Two waited, and one was slower |
+| The leader's thread in the maps, %: running, queued | 63, 18 | 70, 11 |
+| Its ms for each map | 0.48 | 0.33 |
+| CPU s/GB: workers, peers, whole machines | 4.9, 7.2, 17.7 | 4.9, 6.2, 15.5 |
+| New connections | 48,000 | 20,000 |
+| GB across the trunk | 2.4 | 6.6 |
+
+0.5.0 gives no phases, so its cores are counted to each phase's end, and B's to the 90%.
+
+### What stands in the way now
+
+1. **The leader is still full, and no longer with maps.** A's thread ran for 11.9 s while it dealt 9,510 maps, and for 11.5 and 13.2 s while it dealt 36,368. So nearly all of that follows the peers, the homes or the clock.
+   We suspect reports and the homes' polls for the feed, but have no profile from these machines. Slots waited for it 3 to 47% of the time, from one calm run to the next.
+2. **The cores' present work takes 15.5 s by itself:** 12,400 CPU seconds on 800 cores. Two thirds of it are the peers and the kernel, not the workers. No change to the leader can reach the target of 12.7 s without that falling.
+3. **Reduces take 7 s, with a quarter of the cores idle,** and 12 s in B's slow run. There the last PC was on a machine whose peers took 4 to 7 times as long as most, and kept its ranges all the same.
+4. **A change of leader costs 18 to 20 s, where it cost 0.5.0 15.** Leases didn't cure it. The killed run opened 207,000 connections, and slots waited for the leader during half of the maps' time.
+   By reading, a successor [books other depots](shelves.md), so that every writer and reader meets new peers.
+5. **An exodus costs 1.4 to 1.6 times calm,** with slots waiting for the leader 56% of the maps' time, and 31 GB of repair.
+6. **The new build sends three to five times as much across the trunk.** It is far below this trunk's rate, but a real night's is scarce. It is not traced. Nor are the 31 GB of repair in the run with default options.
+
+### The halts
+
+All 33 were one race. As an attempt ended, its thread handed the loop the protobuf builder of its result, and then read that builder once more. Reading a builder builds its parts, so two threads changed one list, and either might throw.
+The loop now gets the finished message. B ran five jobs without a halt.
+
+0.5.0 has the same lines, so we take this for the cause of its three halts too. That isn't shown: here it ran four jobs without one. A hit it far more often, and we don't know why.
+No test reaches the race; the method that took a builder now takes a message.
