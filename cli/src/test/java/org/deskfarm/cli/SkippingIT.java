@@ -109,12 +109,18 @@ final class SkippingIT extends OnOneFarm {
           .allMatch(
               file -> file.getManifest().getChunksCount() == 1 && file.getOutlinedChunks() > 100);
     }
-    assertThat(shareRead("/many", MONTH)).isBetween(0.008, 0.011);
-    assertThat(shareRead("/many", "id IN (7, 200000, 364999)")).isBetween(0.001, 0.003);
+    String withFolders = "SELECT *, year(day) AS y FROM years";
+    assertThat(shareRead("/many", withFolders, MONTH)).isBetween(0.008, 0.011);
+    assertThat(shareRead("/many", withFolders, "id IN (7, 200000, 364999)"))
+        .isBetween(0.001, 0.003);
   }
 
   private static double shareRead(String path, String condition) throws Exception {
-    twins.plain.run("CREATE OR REPLACE VIEW \"" + path + "\" AS FROM years");
+    return shareRead(path, "FROM years", condition);
+  }
+
+  private static double shareRead(String path, String rows, String condition) throws Exception {
+    twins.plain.run("CREATE OR REPLACE VIEW \"" + path + "\" AS " + rows);
     Path report = folder.resolve("report.json");
     twins.assertEqual(
         "FROM '" + path + "' WHERE " + condition, false, List.of("--report=" + report));
