@@ -82,6 +82,8 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
 
   // The connection's thread alone uses these.
   private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+  private final List<BulkStream> fed = new ArrayList<>();
+  private final List<BulkStream> unserved = new ArrayList<>();
   private @Nullable BulkStream receiving;
   private @Nullable Opening opening;
   private int bodyLeft;
@@ -166,16 +168,21 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Frames leave in the order of the calls, whichever threads make them. */
-  synchronized void write(ByteBuf frame) {
-    Channel to = channel;
-    if (to == null || failure != null) {
+  synchronized void write(ByteBuf frame, boolean atOnce) {
+    if (channel == null || failure != null) {
       frame.release();
       return;
     }
     queue(frame);
-    if (!flushDue) {
+    if (atOnce) {
+      flushSoon();
+    }
+  }
+
+  synchronized void flushSoon() {
+    if (!flushDue && channel != null && !unsent.isEmpty()) {
       flushDue = true;
-      to.eventLoop().execute(flush);
+      channel.eventLoop().execute(flush);
     }
   }
 
@@ -206,13 +213,14 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   }
 
   void signal(byte kind, int stream, int count) {
-    write(frame(kind, stream, count));
+    write(frame(kind, stream, count), true);
   }
 
   synchronized void close(BulkStream stream) {
     if (streams.remove(stream.id(), stream)) {
       signal(CLOSE, stream.id(), 0);
     }
+    flushSoon();
   }
 
   /**
@@ -278,6 +286,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    channelReadComplete(context);
     fail("the connection closed");
   }
 
@@ -301,6 +310,19 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Threads are woken only now, when they will find all that has come. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    for (BulkStream stream : fed) {
+      stream.wakeReader();
+    }
+    fed.clear();
+    for (BulkStream stream : unserved) {
+      requireNonNull(server).accept(stream);
+    }
+    unserved.clear();
+  }
+
   /** Hands on slices of what TLS decrypted, so that a body is never copied to be reassembled. */
   private void readBody(ByteBuf in) {
     int length = Math.min(bodyLeft, in.readableBytes());
@@ -313,6 +335,9 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
     }
     if (receiving != null) {
       receiving.arrived(in.readSlice(length));
+      if (fed.isEmpty() || !fed.getLast().equals(receiving)) {
+        fed.add(receiving);
+      }
       return;
     }
     // The stream is closed here, but the next one's OPEN may be behind this on a slow link.
@@ -376,7 +401,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
         BulkStream opened =
             register(open.stream, patience.usual(), UTF_8.decode(open.floor.flip()).toString());
         opened.connected();
-        requireNonNull(server).accept(opened);
+        unserved.add(opened);
       }
     }
   }

@@ -114,11 +114,25 @@ public final class BulkStream implements Closeable {
   }
 
   public void sendMessage(byte[] message) throws IOException {
+    send(framed(message));
+  }
+
+  /** As {@link #sendAhead}. */
+  public void sendMessageAhead(byte[] message) throws IOException {
+    sendAhead(framed(message));
+  }
+
+  /** As {@link #finish}. */
+  public void finishWith(byte[] message) throws IOException {
+    finish(framed(message));
+  }
+
+  private static ByteBuffer framed(byte[] message) throws IOException {
     if (message.length > MAX_MESSAGE_BYTES) {
       throw new IOException("a message of " + message.length + " bytes is too long to send");
     }
     var framed = ByteBuffer.allocate(Integer.BYTES + message.length);
-    send(framed.putInt(message.length).put(message).flip());
+    return framed.putInt(message.length).put(message).flip();
   }
 
   public byte[] receiveMessage() throws IOException {
@@ -135,11 +149,30 @@ public final class BulkStream implements Closeable {
 
   /** Sends all that remains in {@code source}, which may be reused on return. */
   public void send(ByteBuffer source) throws IOException {
+    send(source, false);
+  }
+
+  /**
+   * For bytes that more will follow at once. They share a packet with those, and so don't wake the
+   * other end for nothing. If none follow, they leave with the next ping.
+   */
+  public void sendAhead(ByteBuffer source) throws IOException {
+    send(source, true);
+  }
+
+  /** Sends the last bytes and closes, in one packet. */
+  public void finish(ByteBuffer source) throws IOException {
+    sendAhead(source);
+    close();
+  }
+
+  private void send(ByteBuffer source, boolean ahead) throws IOException {
     while (source.hasRemaining()) {
       int length = reserve(source.remaining());
       ByteBuf frame = BulkConnection.frame(BulkConnection.DATA, id, length);
-      connection.write(frame.writeBytes(source.slice(source.position(), length)));
+      frame.writeBytes(source.slice(source.position(), length));
       source.position(source.position() + length);
+      connection.write(frame, !ahead || source.hasRemaining());
     }
   }
 
@@ -161,7 +194,7 @@ public final class BulkStream implements Closeable {
             throw new EOFException("the file ends before byte " + end);
           }
         }
-        connection.write(frame.writerIndex(BulkConnection.HEADER_BYTES + size).retain());
+        connection.write(frame.writerIndex(BulkConnection.HEADER_BYTES + size).retain(), true);
       } finally {
         frame.release();
       }
@@ -275,6 +308,15 @@ public final class BulkStream implements Closeable {
       if (!closed) {
         inbox.add(piece.retain());
       }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Wakes a reader that has enough. A socket's read brings many records, and this follows all. */
+  void wakeReader() {
+    lock.lock();
+    try {
       if (awaitedBytes <= 0) {
         changed.signalAll();
       }
@@ -315,6 +357,10 @@ public final class BulkStream implements Closeable {
   /** Waits for leave to send some of {@code wanted} bytes, and returns how many. */
   private int reserve(long wanted) throws IOException {
     int most = (int) Math.min(wanted, largestFrame());
+    if (lacksCredit(most)) {
+      // Credit comes only for bytes that have left.
+      connection.flushSoon();
+    }
     lock.lock();
     try {
       awaitsCredit = true;
@@ -338,6 +384,15 @@ public final class BulkStream implements Closeable {
       return size;
     } catch (InterruptedException _) {
       throw interrupted();
+    }
+  }
+
+  private boolean lacksCredit(int bytes) {
+    lock.lock();
+    try {
+      return maySend < bytes;
+    } finally {
+      lock.unlock();
     }
   }
 

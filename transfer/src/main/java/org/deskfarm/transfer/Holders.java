@@ -160,7 +160,11 @@ public final class Holders {
                 ? streams.open(peer, streams.learnedPatience())
                 : streams.open(peer);
     try {
-      stream.sendMessage(request.build().toByteArray());
+      if (request.hasWrite() && !request.getWrite().getAnnounce()) {
+        stream.sendMessageAhead(request.build().toByteArray());
+      } else {
+        stream.sendMessage(request.build().toByteArray());
+      }
       if (hasty) {
         lags.watch(stream, kindOf(peer, request.hasWrite()), chooser.grace().millis());
       }

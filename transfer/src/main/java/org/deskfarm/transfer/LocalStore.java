@@ -3,10 +3,12 @@ package org.deskfarm.transfer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import org.deskfarm.format.object.ObjectIndex;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.ObjectRef;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,12 @@ public interface LocalStore {
    * @param failed is run, by another thread, if the copy proves unreadable meanwhile
    */
   Use use(long id, Runnable failed);
+
+  /**
+   * The same for a run, which stays open for its next readers. Null if it isn't held. A failure to
+   * read it calls for a {@link #check}.
+   */
+  @Nullable OpenCopy openRun(long id, Runnable failed) throws IOException;
 
   List<Long> objects();
 
@@ -68,6 +76,24 @@ public interface LocalStore {
   interface Use extends AutoCloseable {
     @Override
     void close();
+  }
+
+  /** A copy that others read at the same time, so a thread that may be interrupted must not. */
+  record OpenCopy(Path path, FileChannel file, ObjectIndex index, Use use)
+      implements AutoCloseable {
+    boolean has(int[] sections) {
+      for (int section : sections) {
+        if (section < 0 || section >= index.sections()) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    @Override
+    public void close() {
+      use.close();
+    }
   }
 
   /** An object on its way to the disk. Closing it before the commit leaves no trace. */

@@ -1,68 +1,79 @@
 package org.deskfarm.transfer;
 
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import org.deskfarm.format.object.ByteSource;
+import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ObjectIndex;
 import org.deskfarm.format.wire.ReadObject;
 import org.deskfarm.format.wire.ReadObjects;
 import org.deskfarm.format.wire.SectionRange;
+import org.deskfarm.net.Buffers;
 import org.deskfarm.net.BulkStream;
 
 /**
- * Answers a request to read. The bytes go from the file to the stream unexamined: every reader
- * verifies them, and has the holder check a copy that fails.
+ * Answers a request to read, and closes the stream. The bytes go from the file to the stream
+ * unexamined: every reader verifies them, and has the holder check a copy that fails.
  */
-final class PieceSender {
-  private static final int BATCH_BYTES = 64 << 10;
+public final class PieceSender implements AutoCloseable {
+  private static final int BATCH_BYTES = 256 << 10;
 
   private final LocalStore store;
-  private final ReadObjects request;
   private final BulkStream stream;
+  private final Runnable unreadable;
+  private final ByteBuf memory = Buffers.SHARED.directBuffer(BATCH_BYTES);
 
   /** Lengths and small pieces wait here, so that each doesn't cost a packet of its own. */
-  private final ByteBuffer batch = ByteBuffer.allocate(BATCH_BYTES);
+  private final ByteBuffer batch = memory.nioBuffer(0, BATCH_BYTES).slice();
 
-  PieceSender(LocalStore store, ReadObjects request, BulkStream stream) {
+  /** Whether some of the present object is on its way, so that it can't be called absent. */
+  private boolean begun;
+
+  private PieceSender(LocalStore store, BulkStream stream) {
     this.store = store;
-    this.request = request;
     this.stream = stream;
+    unreadable = () -> stream.abandon("its copy can't be read");
   }
 
-  void sendAll() throws IOException, InterruptedException {
-    for (ReadObject object : request.getObjectsList()) {
-      if (!send(object.getObject(), object.getRangesList())) {
-        sendLength(Holders.ABSENT);
-      }
-    }
-    flush();
-  }
-
-  private boolean send(long id, List<SectionRange> ranges)
+  /** The same sections of each run, for a {@link RunReader}. */
+  public static void send(LocalStore store, BulkStream stream, long[] runs, int[] sections)
       throws IOException, InterruptedException {
-    Path path = store.find(id);
-    if (path == null) {
-      return false;
+    try (var sender = new PieceSender(store, stream)) {
+      for (long run : runs) {
+        sender.sendOrExcuse(run, () -> sender.sendSections(run, sections));
+      }
+      stream.finish(sender.batch.flip());
     }
-    boolean begun = false;
-    try (var _ = store.use(id, () -> stream.abandon("its copy can't be read"));
-        FileChannel file = FileChannel.open(path)) {
-      ObjectIndex index = ObjectIndex.read(id, ByteSource.of(file), file.size());
-      if (!ranges.stream().allMatch(range -> exists(range, index))) {
-        return false;
+  }
+
+  static void send(LocalStore store, BulkStream stream, ReadObjects request)
+      throws IOException, InterruptedException {
+    try (var sender = new PieceSender(store, stream)) {
+      for (ReadObject object : request.getObjectsList()) {
+        long id = object.getObject();
+        sender.sendOrExcuse(id, () -> sender.sendRanges(id, object.getRangesList()));
       }
-      begun = true;
-      if (ranges.isEmpty()) {
-        sendRegion(id, file, 0, file.size());
-      }
-      for (SectionRange range : ranges) {
-        int first = range.getFirst();
-        sendRegion(id, file, index.position(first), index.length(first, range.getCount()));
-      }
-      return true;
+      stream.finish(sender.batch.flip());
+    }
+  }
+
+  @Override
+  public void close() {
+    memory.release();
+  }
+
+  private interface Sending {
+    void run() throws IOException;
+  }
+
+  private void sendOrExcuse(long id, Sending sending) throws IOException, InterruptedException {
+    begun = false;
+    try {
+      sending.run();
     } catch (BulkStream.Broken e) {
       throw e;
     } catch (IOException e) {
@@ -70,7 +81,38 @@ final class PieceSender {
       if (begun) {
         throw e;
       }
-      return false;
+    }
+    if (!begun) {
+      sendLength(Holders.ABSENT);
+    }
+  }
+
+  private void sendSections(long id, int[] sections) throws IOException {
+    try (LocalStore.OpenCopy run = store.openRun(id, unreadable)) {
+      if (run != null && run.has(sections)) {
+        for (int section : sections) {
+          sendRegion(id, run.file(), run.index().position(section), run.index().length(section, 1));
+        }
+      }
+    }
+  }
+
+  private void sendRanges(long id, List<SectionRange> ranges) throws IOException {
+    Path path = store.find(id);
+    if (path == null) {
+      return;
+    }
+    try (var _ = store.use(id, unreadable);
+        FileChannel file = FileChannel.open(path)) {
+      ObjectIndex index = ObjectIndex.read(id, ByteSource.of(file), file.size());
+      if (ranges.isEmpty()) {
+        sendRegion(id, file, 0, file.size());
+      } else if (ranges.stream().allMatch(range -> exists(range, index))) {
+        for (SectionRange range : ranges) {
+          int first = range.getFirst();
+          sendRegion(id, file, index.position(first), index.length(first, range.getCount()));
+        }
+      }
     }
   }
 
@@ -82,13 +124,25 @@ final class PieceSender {
 
   private void sendRegion(long id, FileChannel file, long position, long length)
       throws IOException {
+    begun = true;
     sendLength(length);
-    if (length <= batch.remaining()) {
-      ByteSource.of(file).readFully(id, position, batch.array(), batch.position(), (int) length);
-      batch.position(batch.position() + (int) length);
-    } else {
-      flush();
+    if (length > BATCH_BYTES) {
+      stream.sendAhead(batch.flip());
+      batch.clear();
       stream.send(file, position, length);
+      return;
+    }
+    for (long end = position + length; position < end; ) {
+      if (!batch.hasRemaining()) {
+        flush();
+      }
+      batch.limit((int) Math.min(BATCH_BYTES, batch.position() + end - position));
+      int read = file.read(batch, position);
+      batch.limit(BATCH_BYTES);
+      if (read < 0) {
+        throw new DamagedObjectException(id, "it is cut short");
+      }
+      position += read;
     }
   }
 

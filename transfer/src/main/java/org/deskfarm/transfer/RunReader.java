@@ -3,15 +3,17 @@ package org.deskfarm.transfer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.ReadPieces;
+import org.deskfarm.format.wire.TransferRequest;
+import org.deskfarm.net.BulkStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,42 +25,80 @@ public final class RunReader implements Closeable {
   public interface Memory {
     Memory NONE = (_, _) -> null;
 
-    /** The file to append a piece to, or null if it must go to the disk. */
-    @Nullable Path take(ObjectSlice piece, long length);
+    /** The file to append pieces of a section to, or null if they must go to the disk. */
+    @Nullable Path take(int section, long length);
+  }
+
+  /** Hears of each run of which all pieces are here and checked. */
+  public interface Arrivals {
+    /**
+     * @param run its place among those that were asked for
+     * @param pieces in the order of the sections that were asked for. They lack only the digest
+     */
+    void arrived(int run, List<Extent.Builder> pieces);
   }
 
   private final Holders holders;
-  private final ScratchDestination files;
+  private final IntFunction<Path> fileOf;
+  private final Memory memory;
+  private final ScratchFiles files = new ScratchFiles();
 
-  RunReader(Holders holders, Function<ObjectSlice, Path> fileOf, Memory memory) {
+  RunReader(Holders holders, IntFunction<Path> fileOf, Memory memory) {
     this.holders = holders;
-    files = new ScratchDestination(fileOf, memory, holders.local());
+    this.fileOf = fileOf;
+    this.memory = memory;
   }
 
   /**
-   * Pieces of objects that this peer holds are left where they are.
+   * Reads the same sections of each run. Pieces of runs that this peer holds are left where they
+   * are.
    *
-   * @param arrived hears of each object of which all pieces are here
    * @throws BulkStream.Broken if the holder fails; any other exception is this peer's own fault
    */
   public void read(
-      Contact holder,
-      Map<Long, List<ObjectSlice>> wanted,
-      LongConsumer progress,
-      BiConsumer<Long, Map<ObjectSlice, Extent>> arrived)
+      Contact holder, long[] runs, int[] sections, LongConsumer progress, Arrivals arrivals)
       throws IOException, InterruptedException {
-    Map<Long, List<ObjectSlice>> remote = new LinkedHashMap<>();
-    for (Map.Entry<Long, List<ObjectSlice>> object : wanted.entrySet()) {
-      Map<ObjectSlice, Extent> local = files.local(object.getKey(), object.getValue());
-      if (!local.isEmpty()) {
-        arrived.accept(object.getKey(), local);
-      } else if (!holders.isSelf(holder)) {
-        remote.put(object.getKey(), object.getValue());
+    var request = ReadPieces.newBuilder();
+    long[] remote = new long[runs.length];
+    int[] places = new int[runs.length];
+    int count = 0;
+    for (int place = 0; place < runs.length; place++) {
+      List<Extent.Builder> own = ownPieces(runs[place], sections);
+      if (own != null) {
+        arrivals.arrived(place, own);
+      } else {
+        request.addRuns(runs[place]);
+        remote[count] = runs[place];
+        places[count++] = place;
       }
     }
-    try {
-      new HolderRead<>(holders, holder, files, progress).run(remote, false, arrived);
+    if (count == 0 || holders.isSelf(holder)) {
+      return;
+    }
+    for (int section : sections) {
+      request.addSections(section);
+    }
+    try (BulkStream stream =
+        holders.open(holder, TransferRequest.newBuilder().setPieces(request))) {
+      Arrivals renumbered = (run, pieces) -> arrivals.arrived(places[run], pieces);
+      receive(holder, stream, Arrays.copyOf(remote, count), sections, progress, renumbered);
+    }
+  }
+
+  /** Takes what a {@link PieceSender} sends for these runs and sections. */
+  public void receive(
+      Contact holder,
+      BulkStream stream,
+      long[] runs,
+      int[] sections,
+      LongConsumer progress,
+      Arrivals arrivals)
+      throws IOException {
+    try (var receiver =
+        new PieceReceiver(stream, files, this::place, sections, progress, arrivals)) {
+      receiver.receive(runs);
     } catch (DamagedObjectException e) {
+      stream.close();
       holders.reportDamage(holder, e);
     }
   }
@@ -77,5 +117,38 @@ public final class RunReader implements Closeable {
   @Override
   public void close() throws IOException {
     files.close();
+  }
+
+  private Path place(int section, long length) throws IOException {
+    Path inMemory = memory.take(section, length);
+    if (inMemory != null) {
+      return inMemory;
+    }
+    LocalStore local = holders.local();
+    if (local != null) {
+      local.requireRoom(length);
+    }
+    return fileOf.apply(section);
+  }
+
+  private @Nullable List<Extent.Builder> ownPieces(long id, int[] sections)
+      throws InterruptedException {
+    LocalStore local = holders.local();
+    if (local == null) {
+      return null;
+    }
+    try (LocalStore.OpenCopy run = local.openRun(id, () -> {})) {
+      if (run == null || !run.has(sections)) {
+        return null;
+      }
+      List<Extent.Builder> pieces = new ArrayList<>();
+      for (int section : sections) {
+        pieces.add(run.index().extent(run.path(), section, 1).toBuilder().setSection(section));
+      }
+      return pieces;
+    } catch (IOException e) {
+      local.check(id);
+      return null;
+    }
   }
 }

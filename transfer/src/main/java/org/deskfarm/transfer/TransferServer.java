@@ -1,12 +1,14 @@
 package org.deskfarm.transfer;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.CheckObjects;
 import org.deskfarm.format.wire.CheckReport;
 import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.ReadPieces;
 import org.deskfarm.format.wire.TransferRequest;
 import org.deskfarm.format.wire.WriteObject;
 import org.deskfarm.format.wire.WriteOutcome;
@@ -34,12 +36,22 @@ public final class TransferServer implements Streams.Handler {
   public void serve(BulkStream stream) throws IOException, InterruptedException {
     TransferRequest request = TransferRequest.parseFrom(stream.receiveMessage());
     switch (request.getKindCase()) {
-      case WRITE -> stream.sendMessage(write(request.getWrite(), stream).toByteArray());
-      case READ -> new PieceSender(store, request.getRead(), stream).sendAll();
+      case WRITE -> stream.finishWith(write(request.getWrite(), stream).toByteArray());
+      case READ -> PieceSender.send(store, stream, request.getRead());
+      case PIECES -> sendPieces(request.getPieces(), stream);
       case SUM -> RemoteSum.serve(holders, request.getSum(), stream);
       case CHECK -> check(request.getCheck(), stream);
       case KIND_NOT_SET -> throw new IOException("a request of an unknown kind");
     }
+  }
+
+  private void sendPieces(ReadPieces request, BulkStream stream)
+      throws IOException, InterruptedException {
+    long[] runs = new long[request.getRunsCount()];
+    Arrays.setAll(runs, request::getRuns);
+    int[] sections = new int[request.getSectionsCount()];
+    Arrays.setAll(sections, request::getSections);
+    PieceSender.send(store, stream, runs, sections);
   }
 
   /** Passes each block on before writing it, so that the whole chain writes and syncs at once. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
@@ -132,9 +133,10 @@ public final class Transfers {
   }
 
   /**
-   * For the shuffle. {@code fileOf} gives the scratch file for a piece that {@code memory} refuses.
+   * For the shuffle. {@code fileOf} gives the scratch file for a section, if {@code memory}
+   * refuses.
    */
-  public RunReader runReader(Function<ObjectSlice, Path> fileOf, RunReader.Memory memory) {
+  public RunReader runReader(IntFunction<Path> fileOf, RunReader.Memory memory) {
     return new RunReader(holders, fileOf, memory);
   }
 

@@ -44,6 +44,7 @@ final class ObjectStore implements LocalStore {
   final SetAside aside = new SetAside();
   final Uses transfers = new Uses();
   final Readings readings;
+  final OpenRuns runs;
   private final Loans loans = new Loans();
 
   /** A second sync of a file succeeds without writing what the first could not. */
@@ -56,6 +57,7 @@ final class ObjectStore implements LocalStore {
     this.volume = volume;
     this.holdings = holdings;
     readings = new Readings(volume);
+    runs = new OpenRuns(folder);
     folder.listDamaged().forEach(id -> aside.add(id, folder.damagedFileOf(id), null));
     for (long id : folder.list()) {
       try {
@@ -95,6 +97,21 @@ final class ObjectStore implements LocalStore {
   @Override
   public Use use(long id, Runnable failed) {
     return transfers.begin(id, failed);
+  }
+
+  @Override
+  public @Nullable OpenCopy openRun(long id, Runnable failed) throws IOException {
+    uses.incrementAndGet();
+    if (!holdings.contains(id)) {
+      return null;
+    }
+    Use use = use(id, failed);
+    try {
+      return runs.open(id, use);
+    } catch (IOException | RuntimeException e) {
+      use.close();
+      throw e;
+    }
   }
 
   @Override
@@ -274,6 +291,7 @@ final class ObjectStore implements LocalStore {
   private void unlinkUnlessHeld(long id) throws InterruptedException {
     locks.lock(id);
     try {
+      runs.forget(id);
       discardSetAside(id);
       if (!holdings.contains(id) && !loans.putsOffUnlinking(id)) {
         folder.discard(folder.fileOf(id));
@@ -306,6 +324,7 @@ final class ObjectStore implements LocalStore {
       }
       boolean added = false;
       try {
+        runs.forget(id);
         folder.install(synced, id);
         readings.forget(folder.fileOf(id));
         added = holdings.add(id, object.getSize(), wanted);
@@ -330,6 +349,7 @@ final class ObjectStore implements LocalStore {
     if (!holdings.contains(id)) {
       return Condition.ABSENT;
     }
+    runs.forget(id);
     Path file = folder.fileOf(id);
     IOException fault = faultOf(examination, file) == null ? null : faultOf(examination, file);
     if (fault == null) {

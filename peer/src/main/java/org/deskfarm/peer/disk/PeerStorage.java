@@ -238,6 +238,7 @@ public final class PeerStorage implements Storage, Closeable {
     background.shutdownNow();
     background.close();
     tags.close();
+    store.runs.closeAll();
     folder.close();
   }
 }

@@ -46,6 +46,7 @@ final class Rechecker implements Runnable {
   }
 
   void round() throws InterruptedException {
+    store.runs.nextRound();
     if (++rounds % ROUNDS_PER_LOOK_AT_TRANSFERS == 0) {
       OptionalLong lasting = store.transfers.takeLasting();
       if (lasting.isPresent()) {

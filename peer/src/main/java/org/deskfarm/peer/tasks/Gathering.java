@@ -1,6 +1,5 @@
 package org.deskfarm.peer.tasks;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -33,7 +32,6 @@ import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.net.BulkStream;
 import org.deskfarm.net.PooledThread;
-import org.deskfarm.transfer.ObjectSlice;
 import org.deskfarm.transfer.RunReader;
 import org.deskfarm.transfer.Transfers;
 import org.jspecify.annotations.Nullable;
@@ -98,8 +96,8 @@ final class Gathering implements AutoCloseable {
             job, band.getNumber(), self, transfers::isSuspect, new SplittableRandom());
     reader =
         transfers.runReader(
-            piece -> onDisk(fileNumber(piece)),
-            (piece, length) -> memory.take(fileNumber(piece), length));
+            section -> onDisk(fileNumber(section)),
+            (section, length) -> memory.take(fileNumber(section), length));
     threads = List.of(PooledThread.start(this::follow), PooledThread.start(this::supervise));
   }
 
@@ -263,36 +261,16 @@ final class Gathering implements AutoCloseable {
   }
 
   private void read(FetchPlanner.Read read) {
-    Map<Long, FetchPlanner.Want> wants = new HashMap<>();
-    Map<Long, List<ObjectSlice>> pieces = new LinkedHashMap<>();
+    Map<List<Integer>, List<FetchPlanner.Want>> byRanges = new LinkedHashMap<>();
     for (FetchPlanner.Want want : read.wants) {
-      wants.put(want.object(), want);
-      pieces.put(
-          want.object(),
-          want.ranges().stream()
-              .map(range -> ObjectSlice.ofSection(want.object(), range - band.getFirstRange()))
-              .toList());
+      byRanges.computeIfAbsent(want.ranges(), _ -> new ArrayList<>()).add(want);
     }
-    var unreported = new AtomicLong();
     boolean broken = false;
     boolean mayUseMemory = memory.isInUse();
     try {
-      reader.read(
-          read.holder,
-          pieces,
-          bytes -> {
-            fetchedBytes.addAndGet(bytes);
-            if (unreported.addAndGet(bytes) >= PROGRESS_BYTES) {
-              unreported.set(0);
-              quietly(() -> planner.advanced(read, now()));
-            }
-          },
-          (object, found) ->
-              arrived(
-                  read,
-                  requireNonNull(wants.get(object)),
-                  requireNonNull(pieces.get(object)),
-                  found));
+      for (List<FetchPlanner.Want> alike : byRanges.values()) {
+        read(read, alike);
+      }
     } catch (BulkStream.Broken | InterruptedException e) {
       broken = true;
     } catch (IOException e) {
@@ -312,17 +290,28 @@ final class Gathering implements AutoCloseable {
         });
   }
 
-  private void arrived(
-      FetchPlanner.Read read,
-      FetchPlanner.Want want,
-      List<ObjectSlice> pieces,
-      Map<ObjectSlice, Extent> found) {
-    List<Extent> extents = new ArrayList<>();
-    for (ObjectSlice piece : pieces) {
-      Extent.Builder extent = requireNonNull(found.get(piece)).toBuilder();
-      extents.add(extent.setSection(piece.first()).setDigest(want.digest()).build());
-    }
-    quietly(() -> planner.arrived(read, want, extents, now()));
+  private void read(FetchPlanner.Read read, List<FetchPlanner.Want> alike)
+      throws IOException, InterruptedException {
+    var unreported = new AtomicLong();
+    reader.read(
+        read.holder,
+        alike.stream().mapToLong(FetchPlanner.Want::object).toArray(),
+        alike.getFirst().ranges().stream()
+            .mapToInt(range -> range - band.getFirstRange())
+            .toArray(),
+        bytes -> {
+          fetchedBytes.addAndGet(bytes);
+          if (unreported.addAndGet(bytes) >= PROGRESS_BYTES) {
+            unreported.set(0);
+            quietly(() -> planner.advanced(read, now()));
+          }
+        },
+        (run, pieces) -> {
+          FetchPlanner.Want want = alike.get(run);
+          List<Extent> extents = new ArrayList<>(pieces.size());
+          pieces.forEach(piece -> extents.add(piece.setDigest(want.digest()).build()));
+          quietly(() -> planner.arrived(read, want, extents, now()));
+        });
   }
 
   /** The reduces that wait here fail, rather than wait for good. */
@@ -334,8 +323,8 @@ final class Gathering implements AutoCloseable {
         });
   }
 
-  private int fileNumber(ObjectSlice piece) {
-    return (band.getFirstRange() + piece.first()) % MOST_FILES;
+  private int fileNumber(int section) {
+    return (band.getFirstRange() + section) % MOST_FILES;
   }
 
   private Path onDisk(int fileNumber) {

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -101,14 +100,18 @@ class ReadingTest extends OfficeTest {
     office.putOn(told, 0, 1, 2);
     office.requests.set(0);
     Path file = peer(3).fileOf(told.id()).getParent().resolveSibling("gathered");
-    Map<Long, List<ObjectSlice>> wanted = new LinkedHashMap<>();
-    wanted.put(lacked.id(), List.of(lacked.piece(0)));
-    wanted.put(told.id(), List.of(told.piece(0)));
+    long[] wanted = {lacked.id(), told.id()};
     Map<ObjectSlice, Extent> found = new HashMap<>();
 
     try (RunReader reader =
         peer(3).storage.transfers(office).runReader(_ -> file, RunReader.Memory.NONE)) {
-      reader.read(peer(2).contact, wanted, _ -> {}, (_, pieces) -> found.putAll(pieces));
+      reader.read(
+          peer(2).contact,
+          wanted,
+          new int[] {0},
+          _ -> {},
+          (run, pieces) ->
+              found.put(ObjectSlice.ofSection(wanted[run], 0), pieces.getFirst().build()));
 
       assertThat(found).containsOnlyKeys(told.piece(0));
       told.assertInFiles(new Fetched<>(found, List.of()), 0);

@@ -8,19 +8,19 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class ScratchDestinationTest {
+class ScratchFilesTest {
   @Test
   void aPieceThatIsFetchedAgainAfterItsFileWasRemovedCanBeRead(@TempDir Path folder)
       throws Exception {
     Path file = folder.resolve("0");
-    var piece = ObjectSlice.ofSection(1, 0);
+
     Bytes bytes = out -> out.accept(ByteBuffer.wrap(new byte[] {7}));
-    try (var files = new ScratchDestination(_ -> file, null)) {
-      files.receive(piece, 1, bytes);
+    try (var files = new ScratchFiles()) {
+      files.append(file, 1, bytes);
       Files.delete(file);
       files.forgetRemoved();
 
-      assertThat(files.receive(piece, 1, bytes).getPosition()).isZero();
+      assertThat(files.append(file, 1, bytes)).isZero();
       assertThat(file).hasBinaryContent(new byte[] {7});
     }
   }
