@@ -11,13 +11,15 @@ from ._cursor import (BINARY, DATETIME, NUMBER, ROWID, STRING, Binary, Cursor, D
 from ._errors import (DatabaseError, DataError, Error, IntegrityError, InterfaceError, InternalError,
                       NotSupportedError, OperationalError, ProgrammingError, Warning)
 from ._query import Query, Table
+from ._results import Failure
+from ._runs import Run
 
 apilevel = "2.0"
 threadsafety = 2
 paramstyle = "qmark"
 
 __all__ = [
-    "connect", "Connection", "Query", "Table", "Cursor", "apilevel", "threadsafety", "paramstyle",
+    "connect", "Connection", "Query", "Table", "Cursor", "Run", "Failure", "apilevel", "threadsafety", "paramstyle",
     "Warning", "Error", "InterfaceError", "DatabaseError", "DataError", "OperationalError", "IntegrityError",
     "InternalError", "ProgrammingError", "NotSupportedError",
     "STRING", "BINARY", "NUMBER", "DATETIME", "ROWID",

@@ -4,21 +4,23 @@ import http.client
 import os
 import threading
 import weakref
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager
-from typing import TypeVar
+from typing import Any, Literal, TypeVar, overload
 
-from . import _functions, _parameters, _results, _task
+from . import _functions, _parameters, _pickling, _results, _runs, _task
 from ._cursor import Cursor
-from ._errors import InterfaceError, InternalError, ProgrammingError
+from ._errors import InterfaceError, ProgrammingError
 from ._gateway import Gateway
 from ._query import Query
+from ._runs import Run
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
-_USUAL_TASKS = 256
-_MOST_TASKS = 4096
+_USUAL_TASKS = 20_000
+_MOST_TASKS = 100_000
+_NO_RESULTS = "SELECT 0::BIGINT AS item, 0::BIGINT AS items, 0 AS pieces_left, '' AS result WHERE false"
 
 
 def connect(profile: str | os.PathLike[str] | None = None) -> "Connection":
@@ -36,8 +38,7 @@ class Connection:
     """A cluster, and a DB-API connection to it. Threads may share it."""
 
     def __init__(self, command: str, profile: str) -> None:
-        self._command = command
-        self._profile = profile
+        self._words = [command, f"--profile={profile}"]
         self._lock = threading.Lock()
         self._start()
 
@@ -46,32 +47,65 @@ class Connection:
 
         The options are those of `deskfarm sql`, such as memory="4GB", task_timeout="1h" and maps=50.
         """
-        return Query(self._post, {**options, "sql": statement, "parameters": _parameters.encode(params)})
+        request = {**_functions.with_env(options), "sql": statement, "parameters": _parameters.encode(params)}
+        return Query(self, request)
 
-    def map(self, function: Callable[[Item], Result], items: Iterable[Item], *, tasks: int = _USUAL_TASKS,
-            **options: object) -> list[Result]:
+    @overload
+    def map(self, function: Callable[[Item], Result], items: Iterable[Item], *, detach: Literal[True],
+            **options: Any) -> Run: ...
+
+    @overload
+    def map(self, function: Callable[[Item], Result], items: Iterable[Item], *, detach: Literal[False] = False,
+            **options: Any) -> list[Result]: ...
+
+    def map(self, function: Callable[[Item], Result], items: Iterable[Item], *, detach: bool = False,
+            output: str | None = None, replace: bool = False, errors: str = "raise", tasks: int = _USUAL_TASKS,
+            **options: Any) -> list[Result] | Run:
         """Calls a function on each item, on the office's PCs, and gives the results in the items' order.
 
-        The items are shared among so many tasks at most. The options are as for sql().
+        With an output they are stored there, and the job goes on if this process ends. With detach it gives a Run at
+        once. With errors="keep", an item that raises has a Failure as its result. env names a packed environment for
+        the PCs. The items are shared among so many tasks at most. The other options are as for sql().
         """
         if not 1 <= tasks <= _MOST_TASKS:
             raise ValueError(f"tasks must be from 1 to {_MOST_TASKS}")
-        numbered = list(enumerate(items))
-        if not numbered:
+        if errors not in ("raise", "keep"):
+            raise ValueError('errors must be "raise" or "keep"')
+        if output is None and (detach or replace):
+            raise ValueError("detach and replace need an output")
+        listed = list(items)
+        call = _task.ItemCall(function, len(listed), errors == "keep")
+        if not listed and output is None:
             return []
-        shares = [numbered[first::tasks] for first in range(min(tasks, len(numbered)))]
-        shipment = _functions.Shipment(_task.ItemCall(function), shares)
-        # A row of range() has eight bytes, so each is a task.
-        options = {"name": f"map {getattr(function, '__name__', 'a function')}", **options, "one_task": 8}
-        answer = self.sql("FROM range(?)", [len(shares)], lines=True, **options)._through(shipment).to_arrow()
-        results = [_results.load(message, shipment.classes) for message in _functions.messages(answer.to_batches())]
-        results.sort(key=lambda result: int(result[0]))
-        if [number for number, _, _ in results] != list(range(len(numbered))):
-            raise InternalError("The results are not one for each item.")
-        changers = {(seed, number % tasks) for number, _, seeds in results for seed in seeds}
-        if len({seed for seed, _ in changers}) < len(changers):
-            raise ProgrammingError(_task.SAME_DRAWS)
-        return [result for _, result, _ in results]
+        options = {"name": f"map {getattr(function, '__name__', 'a function')}", **options}
+        if not listed:
+            options = {name: value for name, value in options.items() if name not in ("env", "python")}
+            query, classes = self.sql(_NO_RESULTS, **options), []
+        else:
+            shipment = _functions.Shipment(call, listed, min(tasks, len(listed)))
+            query, classes = self.sql("SELECT 1", **options)._through(shipment), shipment.classes
+        if output is None:
+            return _runs.in_order(_functions.messages(query.to_arrow().to_batches()), len(listed), classes)
+        job = query._store(output, replace, detach, _results.COLUMNS if listed else [])
+        run = Run(self._words, job, output, lambda path: self._results(path, classes))
+        return run if detach else self._results(output, classes)
+
+    def results(self, path: str) -> list[Any]:
+        """The list that map() has stored there. An object of a class that this process lacks has just its fields."""
+        return self._results(path, _pickling.own_class)
+
+    def _results(self, path: str, classes: Sequence[type] | _results.FindClass) -> list[Any]:
+        rows = self._table(path).to_arrow()
+        if rows.column_names != [column.rpartition(",")[2] for column in _results.COLUMNS]:
+            raise ProgrammingError(f"{path} is a table, and not the results of a map. Read it with sql().")
+        pieces = (row for batch in rows.drop_columns("items").to_batches() for row in zip(*batch.to_pydict().values()))
+        count = rows["items"][0].as_py() if len(rows) else 0
+        if len(rows.filter(rows["pieces_left"].cast("bool"), "drop")) != len(rows) - count:
+            raise ProgrammingError(f"{path} doesn't hold the results of just one whole map.")
+        return _runs.in_order(_results.from_rows(pieces), count, classes)
+
+    def _table(self, path: str) -> Query:
+        return self.sql("FROM '" + path.replace("'", "''") + "'")
 
     def cursor(self) -> Cursor:
         return Cursor(self.sql)
@@ -97,7 +131,7 @@ class Connection:
         raise TypeError("A function that runs on the PCs can't use the connection. Give it the rows instead.")
 
     def _start(self) -> None:
-        self._gateway = Gateway(self._command, [f"--profile={self._profile}"])
+        self._gateway = Gateway(self._words[0], self._words[1:])
         self._stop = weakref.finalize(self, self._gateway.close)
 
     def _post(self, request: Mapping[str, object]) -> AbstractContextManager[http.client.HTTPResponse]:

@@ -1,8 +1,10 @@
-"""Pickles a call and its shares of items, so that a task has one copy of each module, class and variable."""
+"""Pickles a call and its items, so that an item has one copy of each module, class and variable."""
 
 import decimal
+import dis
 import functools
 import io
+import pickle
 import random
 import sys
 import threading
@@ -15,66 +17,93 @@ from typing import Any
 
 import cloudpickle  # type: ignore[import]
 
-from . import _task
+from . import _results, _task
 from ._errors import ProgrammingError
+from ._preloading import Hints, codes_in
 
+_PLAIN = (int, float, str, bytes)
+_SMALL_LENGTH = 100
 _CACHED_FUNCTION = type(functools.cache(abs))
 _DISPATCHING_CODE = getattr(functools.singledispatch(abs), "__code__")
 
 _registry_lock = threading.Lock()
 
 
-def members(call: _task.Call, shares: Sequence[object], classes: list[type]) -> dict[str, bytes]:
+def members(call: _task.Call, items: Sequence[object], shares: int, classes: list[type]) -> dict[str, bytes]:
     """The shipment's pickles. The user's own classes in them are added to `classes`."""
     with _own_modules_by_value():
         common = _Common(classes)
-        if shares:
-            trial = _Pickler(common)
-            trial.dump(call)
-            common.of_call = trial.memo.copy()
-            # Such a seed is then watched, as the call's own are.
-            common.of_call.update(_seeds_of_several(shares))
         made = {}
-        generators: list[object] = []
-        for number, share in enumerate(shares):
-            pickler = _SharePickler(common)
-            pickler.dump(share)
-            made[f"share/{number}"] = pickler.file.getvalue()
-            # Items may share a seed, as long as none spawns from it.
-            generators += filter(_is_generator, pickler.generators)
-        if len(set(map(id, generators))) < len(generators):
-            raise ProgrammingError("Several items hold one random generator, so they would draw the same numbers."
-                                   " Give each its own, as by rng.spawn(n).")
+        if items:
+            common.of_call = _sent_once(call, items)
+            made["items"] = _task.ItemTable.pack([_pickled(item, common) for item in items], shares)
         whole = _Pickler(common)
         whole.dump((call, common.objects, common.variables, decimal.getcontext()))
-        whole.dump((list(classes), *_watched(whole.generators, shares)))
-        return made | {"call": whole.file.getvalue()}
+        whole.dump((list(classes), *_watched(whole.generators, items)))
+        return made | {"call": whole.file.getvalue(), "hints": pickle.dumps(_hints(call, whole))}
 
 
-def _watched(generators: list[object], shares: Sequence[object]) -> tuple[list[object], list[object]]:
-    """Those that no task may draw from, and those that only one may: seeds, and what one share's items hold."""
-    holders = Counter(map(id, _held_by(shares if generators else ())))
+def _pickled(item: object, common: "_Common") -> bytes:
+    if type(item) in _PLAIN and id(item) not in common.of_call:
+        return pickle.dumps(item)
+    pickler = _ItemPickler(common)
+    pickler.dump(item)
+    return pickler.file.getvalue()
+
+
+def _sent_once(call: _task.Call, items: Sequence[object]) -> dict[int, object]:
+    """By their ids: the objects of the call, those that several items hold, and all that these refer to."""
+    trial = _Pickler(_Common([]))
+    trial.dump(call)
+    of_call = len(trial.generators)
+    seen: dict[int, object] = {}
+    several: dict[int, object] = {}
+    for item in items:
+        if not _is_small(item):
+            _Census(trial, seen, several).dump(item)
+    trial.dump(list(several.values()))
+    if any(map(_is_generator, trial.generators[of_call:])):
+        raise ProgrammingError("Several items hold one random generator, so they would draw the same numbers."
+                               " Give each its own, as by rng.spawn(n).")
+    return dict(trial.memo.copy())
+
+
+def _watched(generators: list[object], items: Sequence[object]) -> tuple[list[object], list[object]]:
+    """Those that no item may draw from, and those that only one may: seeds, and what one item holds."""
+    holders = Counter(map(id, _held_by(items if any(map(_is_generator, generators)) else ())))
     for_none: list[object] = []
     for_one: list[object] = []
     for each in generators:
-        (for_one if shares and (_is_seed(each) or holders[id(each)] == 1) else for_none).append(each)
+        (for_one if items and (_is_seed(each) or holders[id(each)] == 1) else for_none).append(each)
     return for_none, for_one
 
 
-def _seeds_of_several(shares: Sequence[object]) -> dict[int, object]:
-    seeds = list(filter(_is_seed, _held_by(shares if "numpy.random" in sys.modules else ())))
-    holders = Counter(map(id, seeds))
-    return {id(seed): seed for seed in seeds if holders[id(seed)] > 1}
-
-
-def _held_by(shares: Sequence[object]) -> list[object]:
-    """Generators and seeds, once for each share that holds them."""
+def _held_by(items: Sequence[object]) -> list[object]:
+    """Generators and seeds, once for each item that holds them."""
     held: list[object] = []
-    for share in shares:
+    for item in items:
         pickler = _Pickler(_Common([]))
-        pickler.dump(share)
+        pickler.dump(item)
         held += pickler.generators
     return held
+
+
+def _hints(call: _task.Call, whole: "_Pickler") -> Hints:
+    codes = [code for each in whole.common.codes for code in codes_in(each)]
+    names = {name for code in codes for name in code.co_names}
+    imports: list[tuple[str, tuple[str, ...]]] = []
+    if isinstance(body := getattr(call.function, "__code__", None), types.CodeType):
+        steps = [step for step in dis.get_instructions(body) if step.opname != "EXTENDED_ARG"]
+        imports = [(step.argval, taken.argval or ()) for level, taken, step in zip(steps, steps[1:], steps[2:])
+                   if step.opname == "IMPORT_NAME" and level.argval == 0]
+    if isinstance(call, _task.BatchCall):
+        imports.append(("pyarrow", ()))
+    return Hints(
+        loads_late=whole.has_polars,
+        steers_imports=not names.isdisjoint(["environ", "putenv", "addsitedir"]) or {"sys", "path"} <= names,
+        imports=imports,
+        assigned_globals=frozenset(step.argval for code in codes for step in dis.get_instructions(code)
+                                   if step.opname in ("STORE_GLOBAL", "STORE_ATTR")))
 
 
 class _Namespace:
@@ -89,12 +118,13 @@ class _Namespace:
 
 
 class _Common:
-    """What shares refer to by number. It is pickled with the call."""
+    """What items refer to by number. It is pickled with the call."""
 
     def __init__(self, classes: list[type]) -> None:
         self.classes = classes
         self.of_call: dict[int, object] = {}
         self.objects: list[object] = []
+        self.codes: set[types.CodeType] = set()
         self.variables: dict[_Namespace, dict[str, object]] = {}
         self._numbers: dict[int, int] = {}
         self._namespaces: dict[int, _Namespace] = {}
@@ -117,8 +147,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         super().__init__(self.file)
         self.common = common
         self.generators: list[object] = []
+        self.has_polars = False
 
     def reducer_override(self, value: Any) -> Any:
+        self.has_polars |= type(value).__module__.startswith("polars.")
         if _is_own_class(value) and value not in self.common.classes:
             self.common.classes.append(value)
         for module in _task.RANDOM_MODULES:
@@ -139,13 +171,35 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         reduced = super().reducer_override(value)
         if isinstance(value, types.FunctionType) and reduced is not NotImplemented:
             make, (code, _, *arguments), *state = reduced
+            self.common.codes.add(code)
             return _task.function_in, (self.common.namespace(value.__globals__), make, code, *arguments), *state
         return reduced
 
 
-class _SharePickler(_Pickler):
+class _Census(_Pickler):
+    """Adds to `several` what this item holds and an earlier one has held."""
+
+    def __init__(self, of_call: _Pickler, seen: dict[int, object], several: dict[int, object]) -> None:
+        super().__init__(of_call.common)
+        self._seen = seen
+        self._several = several
+        self._own: set[int] = set()
+
     def persistent_id(self, value: object) -> int | None:
-        if isinstance(value, (int, float, str, bytes, tuple)):
+        if _is_small(value) or id(value) in self._own:
+            return None
+        if id(value) in self._seen:
+            self._several[id(value)] = value
+            return 0
+        # It is kept, so that no other gets its id.
+        self._seen[id(value)] = value
+        self._own.add(id(value))
+        return None
+
+
+class _ItemPickler(_Pickler):
+    def persistent_id(self, value: object) -> int | None:
+        if _is_small(value):
             return None
         is_definition = _is_own_class(value) or _is_own_module(value) or _is_own_cached_function(value)
         is_definition = is_definition or _is_own_dispatcher(value)
@@ -159,6 +213,21 @@ class _SharePickler(_Pickler):
             self.common.variables.setdefault(self.common.namespace(value.__globals__), {}).update(variables)
             variables.clear()
         return reduced
+
+
+def _is_small(value: Any) -> bool:
+    """And immutable, so that a copy does as well."""
+    return value is None or type(value) in (int, float, bool) or (
+        type(value) in (str, bytes, tuple) and len(value) < _SMALL_LENGTH and (
+            type(value) is not tuple or all(map(_is_small, value))))
+
+
+def own_class(_: int, module: str, name: str, fields: tuple[str, ...] | None) -> type:
+    """For stored results: the class of that name, if it is the user's own and this process has it."""
+    found: object = sys.modules.get(module)
+    for part in name.split("."):
+        found = getattr(found, "__dict__", {}).get(part)
+    return found if isinstance(found, type) and _is_own_class(found) else _results.stand_in(module, name, fields)
 
 
 def _is_generator(value: object) -> bool:

@@ -1,21 +1,28 @@
-"""What a task does on a PC. This module and _results are shipped with each function, and no other of ours."""
+"""What a task does on a PC. _functions lists the modules that are shipped with it."""
 
 import decimal
+import errno
 import functools
 import importlib
 import io
 import pickle
 import sys
+import traceback
 import types
 import zipfile
+from array import array
 from collections.abc import Callable, Iterator
+from itertools import accumulate
+from random import Random
 from typing import Any
 
-from . import _results
+from . import _results, _stored_rows
 
 CLOUDPICKLE = "cloudpickle.cloudpickle"
+# Whether the worker wants rows of CSV. The function then finds no arguments.
+_STORED = sys.argv[1:] == ["store"]
 RANDOM_MODULES = ["random", "numpy.random"]
-SAME_DRAWS = ("The function drew from a random generator that was made outside it, so every task"
+SAME_DRAWS = ("The function drew from a random generator that was made outside it, so every item"
               " would draw the same numbers. Make one inside it, as by default_rng(item).")
 
 
@@ -55,88 +62,113 @@ def register(dispatcher: Any, functions: dict[type, object]) -> None:
         dispatcher.register(kind, function)
 
 
+def trace(error: BaseException) -> str:
+    lines = traceback.format_exception(error)
+    return "".join(line for line in lines if not line.startswith('  File "<deskfarm')).strip()
+
+
 class _Unpickler(pickle.Unpickler):
     def find_class(self, module: str, name: str) -> Any:
         return super().find_class(shipped_name(module), name)
 
 
-class _ShareUnpickler(_Unpickler):
-    def __init__(self, share: bytes, common: list[object]) -> None:
-        super().__init__(io.BytesIO(share))
+class _ItemUnpickler(_Unpickler):
+    def __init__(self, item: bytes, common: list[object]) -> None:
+        super().__init__(io.BytesIO(item))
         self._common = common
 
     def persistent_load(self, number: int) -> object:
         return self._common[number]
 
 
-class _StatePickler(pickle.Pickler):
-    def reducer_override(self, value: object) -> Any:
-        # The caller's own classes and functions came by value, and have no name here.
-        return (abs, (id(value),)) if isinstance(value, (type, types.FunctionType)) else NotImplemented
+def _state(random: Any) -> object:
+    """Of a generator or a seed, to compare with another of this process. There may be one for each item."""
+    if hasattr(random, "n_children_spawned"):
+        return random.n_children_spawned
+    if isinstance(random, Random):
+        return Random.getstate(random)
+    bits = getattr(random, "bit_generator", None) or getattr(random, "_bit_generator", random)
+    return pickle.dumps((bits.state, getattr(bits._seed_seq, "n_children_spawned", 0)))
 
 
-def _state(value: object) -> bytes:
-    """Only to compare with another of this process."""
-    file = io.BytesIO()
-    _StatePickler(file).dump(value)
-    return file.getvalue()
+class ItemTable:
+    """All the items' pickles in one piece, so that a fork touches only its own."""
+
+    def __init__(self, content: bytes) -> None:
+        self._shares, self._ends, self._pickles = pickle.loads(content)
+
+    @staticmethod
+    def pack(pickles: list[bytes], shares: int) -> bytes:
+        return pickle.dumps((shares, array("q", accumulate(map(len, pickles), initial=0)), b"".join(pickles)))
+
+    def numbers(self, share: int) -> range:
+        items = len(self._ends) - 1
+        return range(items * share // self._shares, items * (share + 1) // self._shares)
+
+    def pickled(self, number: int) -> bytes:
+        return bytes(self._pickles[self._ends[number]:self._ends[number + 1]])
 
 
 class Task:
-    """Is called with each batch of rows, and gives messages for the client."""
+    """The function, as it was when it was shipped. It gives messages for the client, or rows to store."""
 
     def __init__(self, shipment: zipfile.ZipFile) -> None:
-        self._shipment = shipment
         unpickler = _Unpickler(io.BytesIO(shipment.read("call")))
         self._call, self._common, variables_of_items, rounding = unpickler.load()
         decimal.setcontext(rounding)
         for holder, variables in variables_of_items.items():
             set_variables(holder, variables)
-        self.classes, self._generators, self._seeds = unpickler.load()
+        self._classes, self._generators, self._seeds = unpickler.load()
         self._seed_states = list(map(_state, self._seeds))
-        self._states = _state(self._generators)
-        # Every task is a fork of one process.
-        for module in sys.modules.keys() & RANDOM_MODULES:
-            global_generator(module).seed()
+        self._states = list(map(_state, self._generators))
+        self.failed_item = ""
 
-    def __call__(self, stream: bytes) -> Iterator[bytes]:
-        for message in self._call.run(stream, self):
-            if _state(self._generators) != self._states:
-                raise RuntimeError(SAME_DRAWS)
+    def shipped_randomness(self) -> list[object]:
+        return [*self._generators, *self._seeds]
+
+    def run_item(self, number: int, pickled: bytes) -> Iterator[bytes]:
+        item = _ItemUnpickler(pickled, self._common).load()
+        try:
+            result = self._call.result(number, item)
+            self._check_draws()
+            # Only the client can tell whether another item has changed the same.
+            seeds = [place for place, seed in enumerate(self._seeds) if _state(seed) != self._seed_states[place]]
+            message = _results.dump((number, result, seeds), self._classes)
+        except BaseException:
+            self.failed_item = f"\nThat was item {number}: {item!r:.99}"
+            raise
+        yield _results.as_rows(number, self._call.count, message) if _STORED else message
+
+    def run_batches(self, stream: bytes) -> Iterator[bytes]:
+        for message in self._call.run(stream):
+            self._check_draws()
             yield message
 
-    def changed_seeds(self) -> list[int]:
-        """Since the last call. Only the client can tell whether another share has changed the same."""
-        before, self._seed_states = self._seed_states, list(map(_state, self._seeds))
-        return [number for number, state in enumerate(before) if state != self._seed_states[number]]
-
-    def share(self, number: int) -> Any:
-        return _ShareUnpickler(self._shipment.read(f"share/{number}"), self._common).load()
+    def _check_draws(self) -> None:
+        if list(map(_state, self._generators)) != self._states:
+            raise RuntimeError(SAME_DRAWS)
 
 
 class Call:
     def __init__(self, function: Callable[[Any], Any]) -> None:
         self.function = function
 
-    def run(self, stream: bytes, task: Task) -> Iterator[bytes]:
-        raise NotImplementedError
-
 
 class ItemCall(Call):
-    """Its rows are the numbers of shares of the items. They come as lines, so the PCs need no pyarrow."""
+    def __init__(self, function: Callable[[Any], Any], count: int, keeps_errors: bool) -> None:
+        super().__init__(function)
+        self.count = count
+        self.keeps_errors = keeps_errors
 
-    def run(self, stream: bytes, task: Task) -> Iterator[bytes]:
-        for share in (task.share(int(line)) for line in stream.split()):
-            for number, item in share:
-                try:
-                    result = self.function(item)
-                    # Once for a share, since there may be as many seeds as items.
-                    seeds = task.changed_seeds() if number == share[-1][0] else []
-                    yield _results.dump((number, result, seeds), task.classes)
-                except Exception as error:
-                    note = f"That was item {number}: {item!r:.99}"
-                    setattr(error, "__notes__", [*getattr(error, "__notes__", []), note])
-                    raise
+    def result(self, number: int, item: object) -> object:
+        try:
+            return self.function(item)
+        except Exception as error:
+            # Another PC might do better, so these are no item's result.
+            of_this_pc = isinstance(error, (ImportError, MemoryError)) or getattr(error, "errno", 0) == errno.ENOSPC
+            if of_this_pc or not self.keeps_errors:
+                raise
+            return _results.Failure(number, type(error).__name__, str(error), trace(error))
 
 
 class BatchCall(Call):
@@ -144,13 +176,13 @@ class BatchCall(Call):
         super().__init__(function)
         self.schema = schema
 
-    def run(self, stream: bytes, task: Task) -> Iterator[bytes]:
+    def run(self, stream: bytes) -> Iterator[bytes]:
         import pyarrow as pa  # type: ignore[import]
         for batch in pa.ipc.open_stream(stream):
             made = self.function(batch)
             if made is not None:
                 for each in self._conform(pa, made).to_batches():
-                    yield each.serialize().to_pybytes()
+                    yield _stored_rows.as_csv(each) if _STORED else each.serialize().to_pybytes()
 
     def _conform(self, pa: Any, made: Any) -> Any:
         pandas = sys.modules.get("pandas")

@@ -190,14 +190,10 @@ class Map(unittest.TestCase):
         self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda _: len(seed.spawn(1)), [1, 2])
         self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda _: dice.random(), [1, 2])
 
-    def test_a_list_of_seeds_is_not_looked_through_after_every_item(self) -> None:
-        task = unittest.mock.Mock(classes=[], share=lambda first: [(n, n) for n in range(first, 50, 2)])
-        task.changed_seeds.return_value = []
-        self.assertEqual(len(list(deskfarm._task.ItemCall(abs).run(b"0\n1\n", task))), 50)
-        self.assertEqual(task.changed_seeds.call_count, 2)
+    def test_no_two_items_of_one_task_may_spawn_from_one_seed(self) -> None:
         shared = numpy.random.SeedSequence(1)
         self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda n: n in (2, 3) and len(shared.spawn(1)),
-                               range(6), tasks=2)
+                               range(6), tasks=1)
 
 
 class Failures(unittest.TestCase):

@@ -51,7 +51,10 @@ final class PythonIT {
         "functions.Failures",
         "functions.UnfitPcs",
         "functions.Cancelling",
-        "functions.MapBatches"
+        "functions.MapBatches",
+        "runs.Stored",
+        "runs.AsInANewProcess",
+        "runs.Environments"
       })
   void onACalmCluster(String tests) throws Exception {
     unittest(farm.profile(), tests);

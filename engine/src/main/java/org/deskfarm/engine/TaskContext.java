@@ -6,7 +6,9 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.deskfarm.format.CounterLimits;
+import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a running task shares with whoever watches it. Safe to use from any thread.
@@ -29,6 +31,7 @@ public final class TaskContext {
   private volatile boolean started;
   private volatile boolean cancelled;
   private volatile boolean workerSound;
+  private volatile @Nullable TaskFailure stoppedBy;
   private Runnable onCancel = () -> {};
 
   public TaskContext(long memoryBytes) {
@@ -136,6 +139,15 @@ public final class TaskContext {
 
   public Set<String> doubts() {
     return Set.copyOf(doubts);
+  }
+
+  /** Notes what the task met after the part that it gives as its output. */
+  public void stoppedBy(TaskFailure failure) {
+    stoppedBy = failure;
+  }
+
+  public @Nullable TaskFailure stoppedBy() {
+    return stoppedBy;
   }
 
   /** Notes that the task is failing for a cause that lies outside its worker. */

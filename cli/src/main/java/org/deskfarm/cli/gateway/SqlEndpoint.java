@@ -93,6 +93,7 @@ final class SqlEndpoint {
     private final boolean csv;
     private OutputStream body = OutputStream.nullOutputStream();
     private @Nullable AnswerPrinter printer;
+    private boolean detached;
 
     Call(Exchange exchange, JobWatch watch, boolean csv) {
       this.exchange = exchange;
@@ -106,18 +107,17 @@ final class SqlEndpoint {
       Queries.Statement statement = posted.statement();
       planner.run();
       if (!job.getOutput().isEmpty()) {
+        // A function takes values with their types.
+        statement = job.getShippedCount() > 0 ? statement.withTypedAnswer() : statement;
         JobStatus query = cluster.queries().submit(planner.get(), statement, job, this).job();
         submitted(query);
-        return cluster.jobs().await(query, this);
+        exchange.responseHeaders().set("Deskfarm-Job", Long.toString(query.getJob()));
+        detached = posted.detaches();
+        return detached ? query : cluster.jobs().await(query, this);
       }
       return cluster
           .queries()
-          .ask(
-              planner.get(),
-              csv || posted.wantsLines() ? statement : statement.withTypedAnswer(),
-              job,
-              this,
-              this);
+          .ask(planner.get(), csv ? statement : statement.withTypedAnswer(), job, this, this);
     }
 
     @Override
@@ -157,7 +157,9 @@ final class SqlEndpoint {
     }
 
     void conclude(JobStatus ended) throws IOException, InterruptedException {
-      if (ended.getState() != JobState.COMMITTED) {
+      if (detached) {
+        say(200, "job " + ended.getJob() + " has been submitted");
+      } else if (ended.getState() != JobState.COMMITTED) {
         String log = JobText.lastWords(ended, cluster.jobs().logs(ended.getJob()));
         say(422, JobText.outcome(ended) + "\n" + log);
       } else if (printer == null) {

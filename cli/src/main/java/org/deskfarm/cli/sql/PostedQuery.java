@@ -18,6 +18,8 @@ import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.jobs.JobOptions;
 import org.deskfarm.client.table.Queries;
 import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.sql.plan.QueryParameters;
 import org.deskfarm.sql.plan.RefusedStatementException;
@@ -46,7 +48,7 @@ public final class PostedQuery extends Subcommand {
 
   /** These write to the store or read this PC's files, which keys that were printed don't allow. */
   private static final Set<String> ATTACHED_OPTIONS =
-      Set.of("output", "replace", "function", "python", "lines");
+      Set.of("output", "replace", "detach", "function", "python", "env", "shares", "columns");
 
   @Option(names = "--output")
   private String output = "";
@@ -57,8 +59,15 @@ public final class PostedQuery extends Subcommand {
   @Option(names = "--python")
   private List<String> pythons = new ArrayList<>();
 
-  @Option(names = "--lines")
-  private boolean lines;
+  @Option(names = "--env")
+  private String environment = "";
+
+  @Option(names = "--shares")
+  private int shares;
+
+  /** Each is a kind of type, its precision, its scale and a name, with commas between them. */
+  @Option(names = "--columns")
+  private List<String> columns = new ArrayList<>();
 
   @Option(names = "--allow")
   private String allow = "";
@@ -102,7 +111,11 @@ public final class PostedQuery extends Subcommand {
                     name, value.isJsonPrimitive() ? value.getAsString() : value.toString()));
     if (!function.isEmpty()) {
       job.addShippedBuilder().setName("function").setPath(function);
-      job.getProgramBuilder().addAllPythons(pythons);
+      job.getProgramBuilder().addAllPythons(pythons).setShares(shares);
+      columns.forEach(each -> job.getProgramBuilder().addFunctionColumns(column(each)));
+      if (!environment.isEmpty()) {
+        job.addShippedBuilder().setName("env").setPath(environment).setArchive(true);
+      }
     }
     if (!allow.isEmpty() && !allow.equals(SplittingOptions.ERRORS)) {
       throw new RefusedStatementException("\"allow\" takes only \"errors\".");
@@ -123,9 +136,19 @@ public final class PostedQuery extends Subcommand {
     return new Queries.Statement(text, values, cut.limits(job().getProgram().getMemoryBytes()));
   }
 
-  /** Whether its function takes rows as CSV, and not as Arrow. */
-  public boolean wantsLines() {
-    return lines && !function.isEmpty();
+  public boolean detaches() {
+    return options.detaches();
+  }
+
+  private static SqlColumn.Builder column(String described) {
+    String[] fields = described.split(",", 4);
+    return SqlColumn.newBuilder()
+        .setName(fields[3])
+        .setType(
+            SqlType.newBuilder()
+                .setKind(SqlType.Kind.valueOf(fields[0]))
+                .setPrecision(Integer.parseInt(fields[1]))
+                .setScale(Integer.parseInt(fields[2])));
   }
 
   private void take(String name, JsonElement value, boolean attached, List<String> words) {

@@ -112,7 +112,7 @@ public final class Queries {
             .clearReplace()
             .clearToken()
             .clearShipped()
-            .setProgram(job.getProgram().toBuilder().clearPythons())
+            .setProgram(job.getProgram().toBuilder().clearPythons().clearFunctionColumns())
             .build();
     String listed =
         planner.withPivotValues(

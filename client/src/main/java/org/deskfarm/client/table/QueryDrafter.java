@@ -90,7 +90,7 @@ final class QueryDrafter {
             statement.parameters(),
             path -> known(path).table,
             limits(statement.limits(), read.stream().map(DescribedTable::table).toList()));
-    if (!job.getOutput().isEmpty()) {
+    if (!job.getOutput().isEmpty() && job.getShippedCount() == 0) {
       DoubtfulColumns.refuseStoring(plan);
       try {
         var _ = StoredColumns.of(plan);

@@ -18,8 +18,9 @@ import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.ProcessFamily;
 import org.deskfarm.engine.stream.ScriptExit;
 import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.jspecify.annotations.Nullable;
 
-/** A process of interpreter.py. It serves one task at a time, and the two take turns. */
+/** A process of interpreter.py. It serves one job, a task at a time, and the two take turns. */
 public final class Interpreter {
   /** Takes what a function gives, and must read all of it. */
   public interface Receiver {
@@ -31,11 +32,30 @@ public final class Interpreter {
     byte[] read() throws IOException;
   }
 
+  /** A job, and the copy of its packed environment that the interpreter runs in. */
+  record Owner(long job, @Nullable Path environment) {}
+
+  /** What a function raised. The interpreter is sound, and can end its task. */
+  public static final class Raised extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public final TaskException failure;
+
+    private Raised(TaskException failure) {
+      super(failure);
+      this.failure = failure;
+    }
+  }
+
+  /** The folder in which the function runs. The packages may keep files beside it. */
+  static final String WORK = "work";
+
   private static final long WATCH_MILLIS = 100;
   private static final long LAST_WORDS_MILLIS = 2000;
   private static final int MOST_FAILURE_BYTES = 1 << 20;
 
-  final String program;
+  final Owner owner;
+
   private final Path folder;
   private final long memoryBytes;
   private final FailedStarts failedStarts = FailedStarts.watchThisThread();
@@ -47,12 +67,14 @@ public final class Interpreter {
   private volatile TaskContext context;
   private volatile boolean busy = true;
   private volatile boolean outOfMemory;
-  private String loadedDigest = "";
+  private boolean loaded;
 
-  Interpreter(ProcessBuilder builder, long memoryBytes, TaskContext context) throws IOException {
+  Interpreter(Owner owner, ProcessBuilder builder, long memoryBytes, TaskContext context)
+      throws IOException {
+    this.owner = owner;
     this.memoryBytes = memoryBytes;
     this.context = context;
-    program = builder.command().getFirst();
+
     folder = builder.directory().toPath();
     family = new ProcessFamily(builder, folder);
     orders = family.head().getOutputStream();
@@ -61,15 +83,15 @@ public final class Interpreter {
     Thread.ofPlatform().daemon().start(this::watch);
   }
 
-  void begin(String digest, Code code, TaskContext task, OutputStream taskLog) throws IOException {
+  void begin(Code code, TaskContext task, OutputStream taskLog) throws IOException {
     context = task;
     log = taskLog;
     busy = true;
-    converse('F', digest.equals(loadedDigest) ? new byte[0] : code.read(), (_, _) -> {});
-    loadedDigest = digest;
+    converse('F', loaded ? new byte[0] : code.read(), (_, _) -> {});
+    loaded = true;
   }
 
-  /** Has the function work on some rows. */
+  /** Has the function work on some rows, or on a share of its items. It may have {@link Raised}. */
   public void apply(byte[] rows, Receiver receiver) throws IOException {
     converse('B', rows, receiver);
   }
@@ -83,7 +105,7 @@ public final class Interpreter {
       family.killAllButHead();
       failedStarts.take().forEach(context::doubt);
     }
-    Folders.empty(folder);
+    Folders.empty(folder.resolve(WORK));
   }
 
   boolean isAlive() {
@@ -113,12 +135,14 @@ public final class Interpreter {
         }
         switch (reply) {
           case 'M' -> receiver.message(replies, length);
-          case 'R' -> throw reported(Blame.INPUT, length);
+          case 'S' -> context.status(text(length));
+          case 'R' -> throw new Raised(reported(Blame.INPUT, length));
           case 'U' -> throw reported(Blame.HOST, length);
           default ->
-              throw new TaskException(
-                  Blame.PROGRAM,
-                  "The function ended its process, or Python printed as it started.");
+              throw at(
+                  new TaskException(
+                      Blame.PROGRAM,
+                      "The function ended its process, or Python printed as it started."));
         }
       }
     } catch (EOFException e) {
@@ -139,17 +163,30 @@ public final class Interpreter {
 
   private TaskException reported(Blame blame, int length) throws IOException {
     context.vouchForWorker();
-    return new TaskException(
-        blame, new String(replies.readNBytes(Math.clamp(length, 0, MOST_FAILURE_BYTES)), UTF_8));
+    return new TaskException(blame, text(length));
+  }
+
+  private String text(int length) throws IOException {
+    return new String(replies.readNBytes(Math.clamp(length, 0, MOST_FAILURE_BYTES)), UTF_8);
+  }
+
+  /** Adds the item that the function was at. */
+  private TaskException at(TaskException failure) {
+    String item = context.status();
+    return item.isEmpty()
+        ? failure
+        : new TaskException(
+            failure.failure().getBlame(), failure.getMessage() + " That was " + item + ".");
   }
 
   private TaskException death() {
     context.alive();
     try {
       int status = family.head().waitFor();
-      return outOfMemory
-          ? TaskException.outOfMemory("The function", memoryBytes)
-          : new ScriptExit(status).failure("The function's Python", "");
+      return at(
+          outOfMemory
+              ? TaskException.outOfMemory("The function", memoryBytes)
+              : new ScriptExit(status).failure("The function's Python", ""));
     } catch (InterruptedException e) {
       return new TaskException(Blame.NOBODY, "The task was cancelled.", e);
     }

@@ -85,7 +85,10 @@ final class StageTask implements Passes.Work {
     } catch (UncheckedIOException e) {
       throw TaskException.of(requireNonNull(e.getCause()));
     }
-    TaskOutput.Builder output = sink.finish().setOutputRecords(rowsOut);
+    TaskOutput.Builder output = sink.finish();
+    if (python == null) {
+      output.setOutputRecords(rowsOut);
+    }
     return (exchange == null ? output : exchange.report(output)).build();
   }
 
@@ -123,7 +126,11 @@ final class StageTask implements Passes.Work {
       }
     }
     try {
-      boolean spelled = program.getAnswer() && !routes() && (publishes() || !program.getTyped());
+      boolean spelled =
+          program.getAnswer()
+              && !routes()
+              && python == null
+              && (publishes() || !program.getTyped());
       runner.run(
           spelled ? Fragments.asText(fragment) : fragment,
           routes(),
@@ -172,7 +179,7 @@ final class StageTask implements Passes.Work {
     if (routes()) {
       return new ExchangeWriter(numbered.build());
     } else if (python != null) {
-      return new FunctionSink(program, python, new BlockChunks(numbered.build()));
+      return new FunctionSink(program, python, FunctionOutput.of(numbered.build()));
     }
     return publishes() ? new CsvPart(numbered.build()) : new BlockChunks(numbered.build());
   }

@@ -13,6 +13,7 @@ import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.BulkOutputStream;
+import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.WorkerReport;
@@ -89,6 +90,11 @@ final class RunningTask {
     FullDisk.blame(result.setLog(log.text()), Path.of(workload.getScratch()));
     if (disturbances != null) {
       disturbances.judge(result.addAllDoubts(context.doubts()), log.notices());
+    }
+    TaskFailure met = context.stoppedBy();
+    if (met != null && result.hasOutput() && result.getDoubtsCount() > 0) {
+      // The doubts may well be of what failed.
+      result.clearDoubts().setFailure(met);
     }
     return result.build();
   }

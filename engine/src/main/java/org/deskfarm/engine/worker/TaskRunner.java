@@ -18,11 +18,14 @@ import org.deskfarm.engine.process.Hermetic;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.shipped.Inventory;
+import org.deskfarm.engine.stage.ItemTask;
 import org.deskfarm.engine.stage.StageRunner;
 import org.deskfarm.engine.stream.StreamingTasks;
+import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
+import org.jspecify.annotations.Nullable;
 
 /** Finds a task's code, and runs it as Java or as scripts. Serves one {@link Tenant}. */
 final class TaskRunner {
@@ -45,16 +48,37 @@ final class TaskRunner {
     // An earlier run's files. The peer leaves them to this process, which a link can't lead astray.
     Folders.empty(Path.of(workload.getScratch()));
     if (Tenant.callsFunction(workload.getTask())) {
-      return interpreters.lend(
-          workload.getTask(),
-          () -> UnpackedCode.read(workload.getTask().getShipped(0), workload, context),
-          context,
-          log,
-          python -> stages.run(workload, context, python));
+      return Tenant.unpacked(workload.getTask()).isEmpty()
+          ? callFunction(workload, null, context, log)
+          : code.use(
+              workload,
+              context,
+              files ->
+                  callFunction(
+                      workload,
+                      files.folder().resolve(workload.getTask().getShipped(1).getName()),
+                      context,
+                      log));
     } else if (workload.getTask().getProgram().hasStage()) {
       return stages.run(workload, context);
     }
     return code.use(workload, context, shipped -> run(workload, shipped, context, log));
+  }
+
+  private TaskOutput callFunction(
+      Workload workload, @Nullable Path environment, TaskContext context, LogTail log)
+      throws IOException {
+    Task task = workload.getTask();
+    return interpreters.lend(
+        task,
+        () -> UnpackedCode.read(task.getShipped(0), workload, context),
+        environment,
+        context,
+        log,
+        python ->
+            task.getProgram().getShares() > 0
+                ? ItemTask.run(workload, context, python)
+                : stages.run(workload, context, python));
   }
 
   /** The library is unpacked onto the disk. At its first use a failure would pass for the job's. */

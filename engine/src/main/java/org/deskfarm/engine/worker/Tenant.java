@@ -2,6 +2,7 @@ package org.deskfarm.engine.worker;
 
 import java.util.List;
 import org.deskfarm.engine.process.Launcher;
+import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.Task;
 
 /**
@@ -38,12 +39,18 @@ record Tenant(String owner, long memoryBytes) {
     return task.getProgram().hasJava() && !task.getProgram().getJava().getSelfContained();
   }
 
+  /**
+   * The shipped files that must lie on the disk. Of a query's, that is a function's environment.
+   */
+  static List<ShippedFile> unpacked(Task task) {
+    return task.getShippedList().stream()
+        .filter(file -> !task.getProgram().hasStage() || (file.getArchive() && callsFunction(task)))
+        .toList();
+  }
+
   /** Equal for tasks whose shipped files unpack to the same folder. */
   static List<String> code(Task task) {
-    if (task.getProgram().hasStage()) {
-      return List.of();
-    }
-    return task.getShippedList().stream()
+    return unpacked(task).stream()
         .map(file -> String.join(file.getArchive() ? "/" : ":", file.getDigest(), file.getName()))
         .toList();
   }

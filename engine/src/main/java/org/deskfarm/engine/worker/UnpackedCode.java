@@ -150,7 +150,7 @@ final class UnpackedCode {
     var inventory =
         new Inventory(Files.createTempDirectory(Files.createDirectories(root), ".shipped-"));
     try {
-      for (ShippedFile file : workload.getTask().getShippedList()) {
+      for (ShippedFile file : Tenant.unpacked(workload.getTask())) {
         Path content = Files.createTempFile(inventory.folder(), ".content-", "");
         unseal(file, workload.getShippedList(), content, inventory, context);
         ShippedFiles.install(file, content, inventory, context);

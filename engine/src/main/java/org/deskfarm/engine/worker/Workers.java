@@ -197,6 +197,7 @@ public final class Workers implements AutoCloseable {
     News last = null;
     try {
       String log = "";
+      String status = "";
       while (!silence.isTooLong()) {
         if (workload.getMostMillis() > 0 && silence.waitedMillis() > workload.getMostMillis()) {
           return lastReport(failure(Blame.PROGRAM, "The task took far longer than usual.", log));
@@ -220,6 +221,7 @@ public final class Workers implements AutoCloseable {
             silence.heard(report);
             waitingJob = report.getWaiting() ? task.getJob() : -1;
             log = report.getLog();
+            status = report.getStatus();
             listener.progress(report.getProgress(), report.getStatus());
           }
           case Death death -> {
@@ -229,7 +231,7 @@ public final class Workers implements AutoCloseable {
           case null -> {}
         }
       }
-      return lastReport(failure(Blame.PROGRAM, timedOut(task.getProgram()), log));
+      return lastReport(failure(Blame.PROGRAM, timedOut(task.getProgram(), status), log));
     } finally {
       last = last != null ? last : stop(worker.process, task.getAttempt(), inbox);
       worker.process.forget(task.getAttempt());
@@ -298,9 +300,11 @@ public final class Workers implements AutoCloseable {
         log.text());
   }
 
-  private static String timedOut(Program program) {
-    return "The task read, wrote and reported nothing for %s s. --task-timeout allows it longer."
-        .formatted(program.getTimeoutMillis() / 1000.0);
+  private static String timedOut(Program program, String status) {
+    return "The task read, wrote and reported nothing for %s s. --task-timeout allows it longer.%s"
+        .formatted(
+            program.getTimeoutMillis() / 1000.0,
+            status.isEmpty() ? "" : " Its last status: " + status);
   }
 
   private static TaskResult failure(Blame blame, String message, String log) {

@@ -65,6 +65,7 @@ public final class MapSizer {
   private final long stageBytes;
   private final SchedulerContext context;
   private final Map<Session, Integer> finishedOn = new HashMap<>();
+  private final ShareSizer shares = new ShareSizer();
   private double sampledExpansion = USUAL_EXPANSION;
   private boolean sampled;
   private boolean slow;
@@ -107,6 +108,7 @@ public final class MapSizer {
   }
 
   public void mapFinished(Session peer, long weight, TaskOutput output, long runMillis) {
+    shares.finished(output.getInputRecords(), runMillis);
     inputBytes += weight;
     emittedBytes += output.getEmittedBytes();
     millis += runMillis;
@@ -182,7 +184,9 @@ public final class MapSizer {
   /** For a map that keeps the bands in this mask. */
   public long bytes(Session peer, Backlog backlog, int mask) {
     double share = job.shuffle.share(mask);
-    if (job.spec.getMaps() > 0) {
+    if (job.spec.getProgram().getShares() > 0) {
+      return shares.next(backlog.size(), context.slots()) * backlog.meanWeight();
+    } else if (job.spec.getMaps() > 0) {
       // Other maps read the same splits for the other bands, and they count too.
       long readings = Math.round((double) job.shuffle.bands().size() / Integer.bitCount(mask));
       return readings * backlog.totalWeight() / job.spec.getMaps();

@@ -244,10 +244,8 @@ public final class Admission {
       throw new Refused(Reason.INVALID, "a query can follow only jobs that have committed");
     } else if (query.getInputsCount() != query.getProgram().getQuery().getTablesCount()) {
       throw new Refused(Reason.INVALID, "a query reads just the tables of its plan");
-    } else if (query.getShippedCount() != Math.min(1, query.getProgram().getPythonsCount())
-        || (query.getShippedCount() > 0 && !onlyAnswers(query))) {
-      throw new Refused(Reason.INVALID, "a query ships only a function, and then has no output");
     }
+    FunctionCalls.check(query);
     within("a query's tables", query.getInputsCount(), 0, MAX_TABLES);
     long bytes = 2 * Footprint.ofMessage(query.getSerializedSize());
     var rescans = new Rescans();

@@ -23,6 +23,7 @@ import org.deskfarm.core.jobs.state.JobHistory;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.LoggedQuery;
+import org.deskfarm.core.jobs.state.StageFigures;
 import org.deskfarm.core.jobs.state.StageIds;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.roster.Call;
@@ -283,7 +284,12 @@ public final class JobLeader implements SessionManager.Listener {
   }
 
   private JobStatus status(JobHistory history) {
-    if (!jobs.unfinished(history.id())) {
+    LoggedJob failed = jobs.suspended(history.id());
+    if (failed != null && StageIds.isStage(failed.id())) {
+      JobStatus.Builder query = history.status().toBuilder();
+      StageFigures.add(query, failed.history.status());
+      return query.build();
+    } else if (!jobs.unfinished(history.id())) {
       return history.status();
     }
     JobExecution run = scheduler.run(history.id());

@@ -8,6 +8,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.jobs.state.JobHistory;
 import org.deskfarm.core.jobs.state.JobSources;
 import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.LoggedQuery;
 import org.deskfarm.core.jobs.state.WaitingJob;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.JobStorage;
@@ -30,13 +31,17 @@ final class LateStarts {
     this.principals = principals;
   }
 
-  /** These two refuse, or return who may now read all that the job will. */
+  /** These refuse, or return who may now read all that the job will. */
   List<PrincipalSet> check(WaitingJob job) {
     return check(job.history(), job.spec(), Stream.empty());
   }
 
   List<PrincipalSet> check(LoggedJob job) {
     return check(job.history, job.spec, Stream.of(storage.input(job.id())));
+  }
+
+  List<PrincipalSet> check(LoggedQuery query) {
+    return check(query.history, query.spec(), query.tables());
   }
 
   private List<PrincipalSet> check(JobHistory job, SubmitJob spec, Stream<FileList> frozen) {

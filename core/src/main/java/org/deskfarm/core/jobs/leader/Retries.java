@@ -14,6 +14,8 @@ import org.deskfarm.core.jobs.state.JobHistory;
 import org.deskfarm.core.jobs.state.JobStates;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.LoggedQuery;
+import org.deskfarm.core.jobs.state.StageIds;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobResumption;
@@ -68,9 +70,10 @@ final class Retries {
       throw new Refused(
           Reason.INVALID,
           "job %d can't be retried: a name in %s has been made with its accents written another way; submit it again"
-              .formatted(job.id(), output));
+              .formatted(history.id(), output));
     }
-    List<PrincipalSet> readers = lateStarts.check(job);
+    LoggedQuery query = jobs.queries().suspended(history.id());
+    List<PrincipalSet> readers = query == null ? lateStarts.check(job) : lateStarts.check(query);
     Identity owner = history.submitter();
     if (caller.role() != Identity.Role.ADMIN) {
       principals.checkPriority(owner, job.spec.getPriority());
@@ -129,7 +132,7 @@ final class Retries {
         .min(
             Comparator.<LoggedJob>comparingLong(job -> -counts.getOrDefault(job.history.user(), 0L))
                 .thenComparingInt(job -> job.spec.getPriority())
-                .thenComparingLong(LoggedJob::id))
+                .thenComparingLong(job -> StageIds.shown(job.id())))
         .orElseThrow();
   }
 

@@ -65,6 +65,10 @@ final class AttemptOrders {
           boundaries != null ? boundaries : BoundaryPacking.pack(job.shuffle.ranges().boundaries());
       start.setBoundaries(boundaries);
     }
+    if (job.spec.getProgram().getShares() > 0) {
+      // Only the very same task can take the place of a winner.
+      start.getTaskBuilder().getMapBuilder().setMayStopEarly(attempt.replaces == 0);
+    }
     start.setUnmeasured(!planner.sizes.measuresNextMap());
     boolean rebuilds = planner.rebuilds(attempt);
     if (rebuilds) {

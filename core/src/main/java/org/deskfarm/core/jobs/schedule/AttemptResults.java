@@ -80,7 +80,7 @@ final class AttemptResults {
     String peer = attempt.worker.name();
     Verdict verdict = planner.doubts.judge(attempt.task, peer, done.getResult());
     if (verdict == Verdict.COUNTS) {
-      propose(attempt, done);
+      propose(attempt, WinnerRecords.asFarAsItGot(attempt, done));
       return;
     }
     planner.gaveUp(attempt);
@@ -125,7 +125,7 @@ final class AttemptResults {
         JobRecord.newBuilder().setWon(WinnerRecords.of(job, attempt, done)),
         moreToCome,
         () -> {
-          Winner winner = job.winners.of(attempt.task);
+          Winner winner = job.winners.of(done.getTask());
           if (winner == null || winner.getAttempt() != attempt.id) {
             voidWork.arose();
           }

@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.schedule;
 
+import java.util.List;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
@@ -12,6 +13,21 @@ import org.deskfarm.format.wire.TaskWon;
 /** Words the record that proposes a finished attempt as its task's winner. */
 final class WinnerRecords {
   private WinnerRecords() {}
+
+  /** A map that has stopped early is a map of its first splits. The rest are dealt again. */
+  static AttemptDone asFarAsItGot(Attempt attempt, AttemptDone done) {
+    int left = done.getResult().getOutput().getSplitsLeft();
+    if (left == 0) {
+      return done;
+    }
+    List<Integer> splits = attempt.task.getSplitsList();
+    int mapped = splits.size() - left;
+    attempt.weight = attempt.weight * mapped / splits.size();
+    AttemptDone.Builder shorter = done.toBuilder();
+    shorter.getTaskBuilder().clearSplits().addAllSplits(splits.subList(0, mapped));
+    shorter.getResultBuilder().getOutputBuilder().clearSplitsLeft();
+    return shorter.build();
+  }
 
   static TaskWon.Builder of(LoggedJob job, Attempt attempt, AttemptDone done) {
     return TaskWon.newBuilder()

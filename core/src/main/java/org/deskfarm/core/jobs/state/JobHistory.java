@@ -281,8 +281,18 @@ public final class JobHistory {
     if (stage.state() == JobState.COMMITTED) {
       query().setStagesDone(query().getStagesDone() + 1);
     }
+    takeLogsOf(stage);
+  }
+
+  void takeLogsOf(JobHistory stage) {
     logs.addAll(stage.logs);
+    stage.logs.clear();
     logs.subList(0, Math.max(0, logs.size() - LOGS_KEPT)).clear();
+  }
+
+  /** Of a stage, whose query counts them. */
+  void forgetRetries() {
+    status.getFiguresBuilder().clearRetries().clearSuspendedMillis();
   }
 
   /** The attempts that had yet to report when a leader last said. */

@@ -1,5 +1,7 @@
 package org.deskfarm.core.jobs.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -46,11 +48,11 @@ public final class JobTable {
   private final NavigableMap<Long, WaitingJob> waiting = new TreeMap<>();
   private final NavigableMap<Long, LoggedJob> running = new TreeMap<>();
 
-  /** Failed jobs that can be retried. */
+  /** Failed jobs that can be retried, and the last stages of such queries. */
   private final NavigableMap<Long, LoggedJob> suspended = new TreeMap<>();
 
   private final LoggedQueries queries;
-  private final Purges purges = new Purges(this, suspended);
+  private final Purges purges = new Purges(this);
   long lastJob;
 
   public JobTable(JobStorage storage, CoordinatorImage image) {
@@ -76,6 +78,7 @@ public final class JobTable {
           job != null ? job.image() : next != null ? next.image() : queries.image(history));
     }
     running.headMap(0L).values().forEach(stage -> image.addJobs(stage.image()));
+    suspended.headMap(0L).values().forEach(stage -> image.addJobs(stage.image()));
   }
 
   /**
@@ -93,8 +96,7 @@ public final class JobTable {
       job.end(JobState.FAILED, RECOVERED, time);
       ended(job, time);
     }
-    suspended.values().forEach(job -> job.abandon(RECOVERED));
-    suspended.clear();
+    List.copyOf(suspended.values()).forEach(job -> abandon(job, RECOVERED));
   }
 
   public Reply.Builder apply(JobRecord record, Identity user, long time) {
@@ -115,9 +117,9 @@ public final class JobTable {
     }
     long id = record.hasSubmit() ? submit(record.getSubmit(), user, time) : record.getJob();
     JobHistory history = record.hasCancel() ? ownHistory(id, user) : history(StageIds.shown(id));
-    if (record.hasResume() && !suspended.containsKey(id)) {
+    if (record.hasResume() && suspended(id) == null) {
       throw JobStates.notRetryable(history.status());
-    } else if (record.hasPriority() && !unfinished(id) && !suspended.containsKey(id)) {
+    } else if (record.hasPriority() && !unfinished(id) && suspended(id) == null) {
       throw new Refused(Reason.INVALID, "job " + id + " has already ended");
     } else if ((record.hasCancel() || record.hasAbandon()) && queries.answers.has(id)) {
       queries.answers.giveUp(id);
@@ -129,7 +131,7 @@ public final class JobTable {
     if (next != null) {
       advanceWaiting(next, record, user, time);
     }
-    LoggedJob failed = suspended.get(id);
+    LoggedJob failed = suspended(id);
     if (failed != null) {
       advanceSuspended(failed, record, user, time);
     }
@@ -184,6 +186,13 @@ public final class JobTable {
     queries.redoCommittedStages();
     running.values().forEach(job -> job.discardWorkOf(peer));
     suspended.values().forEach(job -> job.discardWorkOf(peer));
+    for (LoggedJob stage : List.copyOf(suspended.headMap(0L).values())) {
+      if (!requireNonNull(queries.suspended(StageIds.shown(stage.id())))
+          .committedJobs()
+          .isEmpty()) {
+        abandon(stage, "PC " + peer + " may have worked on it, and was then put in quarantine");
+      }
+    }
     storage.states().dropWorkOf(peer);
   }
 
@@ -238,8 +247,10 @@ public final class JobTable {
     return suspended.values();
   }
 
+  /** For a query, that is its last stage. */
   public @Nullable LoggedJob suspended(long id) {
-    return suspended.get(id);
+    LoggedQuery query = queries.suspended(id);
+    return suspended.get(query == null ? id : query.lastStage());
   }
 
   public boolean unfinished(long id) {
@@ -326,12 +337,12 @@ public final class JobTable {
 
   private void ended(LoggedJob job, long time) {
     running.remove(job.id());
+    if (job.suspended()) {
+      suspended.put(job.id(), job);
+    }
     if (StageIds.isStage(job.id())) {
       queries.stageEnded(job, time);
       return;
-    }
-    if (job.suspended()) {
-      suspended.put(job.id(), job);
     }
     job.history.remember(job.splits.files());
     ended(job.history, time);
@@ -362,18 +373,34 @@ public final class JobTable {
   }
 
   private void advanceSuspended(LoggedJob job, JobRecord record, Identity user, long time) {
+    LoggedQuery query = queries.suspended(StageIds.shown(job.id()));
     switch (record.getKindCase()) {
       case RESUME -> {
         job.resume(record.getResume(), time);
+        suspended.remove(job.id());
         running.put(job.id(), job);
+        if (query != null) {
+          queries.stageResumed(job, record.getResume(), time);
+        }
       }
-      case PRIORITY -> job.setPriority(record.getPriority());
-      case ABANDON -> job.abandon(record.getAbandon());
-      case CANCEL -> job.abandon(user.name() + " gave its work up");
+      case PRIORITY -> {
+        job.setPriority(record.getPriority());
+        if (query != null) {
+          query.setPriority(record.getPriority());
+        }
+      }
+      case ABANDON -> abandon(job, record.getAbandon());
+      case CANCEL -> abandon(job, user.name() + " gave its work up");
       default -> {}
     }
-    if (!job.suspended()) {
-      suspended.remove(job.id());
+  }
+
+  /** Gives up the work of a suspended job. */
+  void abandon(LoggedJob job, String why) {
+    suspended.remove(job.id());
+    job.abandon(why);
+    if (StageIds.isStage(job.id())) {
+      queries.stageAbandoned(job);
     }
   }
 
@@ -398,7 +425,7 @@ public final class JobTable {
 
   /** Whether anything still needs the job's history. */
   public boolean inUse(long id) {
-    return unfinished(id) || suspended.containsKey(id) || queries.answers.has(id);
+    return unfinished(id) || suspended(id) != null || queries.answers.has(id);
   }
 
   private long submit(Submission submission, Identity user, long time) {

@@ -19,7 +19,8 @@ public final class JobUsage {
         .filter(job -> users.test(job.history.user()))
         .forEach(job -> byUser.merge(job.history.user(), job.winners.usage(), Usage::plus));
     Stream<Long> stages =
-        jobs.queries().running().stream()
+        jobs.queries()
+            .all()
             .flatMap(query -> query.committedJobs().stream())
             .map(StageIds::outputOf);
     for (long frozen : Stream.concat(stages, jobs.queries().answers.frozen()).toList()) {

@@ -292,7 +292,9 @@ public final class LoggedJob {
     if (!setback.getExcused() && retryBudget.add(setback)) {
       String where = Tasks.label(setback.getTask()) + " on PC " + setback.getPeer();
       String why = failure.getMessage() + " (" + where + ")";
-      if (setback.getKeepMillis() > 0 && !StageIds.isStage(id())) {
+      // Of a query's stages, only one that stores what a function gives is dear enough to keep.
+      if (setback.getKeepMillis() > 0
+          && (!StageIds.isStage(id()) || spec.getProgram().getFunctionColumnsCount() > 0)) {
         suspend(why, setback.getKeepMillis(), time);
       } else {
         end(JobState.FAILED, why, time);
@@ -428,7 +430,7 @@ public final class LoggedJob {
         throw new Refused(
             Reason.INVALID,
             "job %d can't be retried: %s has changed since it failed; submit it again"
-                .formatted(id(), guarded.getPath()));
+                .formatted(StageIds.shown(id()), guarded.getPath()));
       }
     }
   }
@@ -439,7 +441,9 @@ public final class LoggedJob {
     if (kept.active()) {
       storage.states().check(kept.plan().getPath(), history.submitter());
     }
-    storage.reserve(resumption.getOutput().toBuilder().setJob(id()).build(), history.submitter());
+    storage.reserve(
+        resumption.getOutput().toBuilder().setJob(StageIds.shown(id())).build(),
+        history.submitter());
     limitOutput(resumption.getInputReadersList());
     kept.reserve();
     suspension = null;
@@ -540,7 +544,7 @@ public final class LoggedJob {
     var manifest =
         JoinedFile.of(writers.stream().map(Winner::getOutput).toList()).setKey(spec.getKey());
     if (!writers.isEmpty() && spec.getProgram().hasStage()) {
-      StageOutputs.addSchema(manifest, spec.getProgram().getStage().getSql(), writers);
+      StageOutputs.addSchema(manifest, spec.getProgram(), writers);
     } else if (!writers.isEmpty() && reading.getSerializedSize() > 0) {
       manifest.setReading(reading);
     }

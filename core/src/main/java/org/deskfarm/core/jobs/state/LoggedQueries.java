@@ -9,8 +9,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.Footprint;
@@ -18,6 +18,7 @@ import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.JobResumption;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.QueryImage;
 import org.deskfarm.format.wire.QueryStatus;
@@ -34,6 +35,9 @@ public final class LoggedQueries {
   private final Map<Long, LoggedJob> jobs;
   private final ObjLongConsumer<JobHistory> ended;
   private final NavigableMap<Long, LoggedQuery> running = new TreeMap<>();
+
+  /** Those that have failed, and whose last stage can be retried. */
+  private final NavigableMap<Long, LoggedQuery> suspended = new TreeMap<>();
 
   /**
    * Shares the table's running jobs.
@@ -55,20 +59,29 @@ public final class LoggedQueries {
     return running.get(id);
   }
 
+  public @Nullable LoggedQuery suspended(long id) {
+    return suspended.get(id);
+  }
+
+  /** Running or suspended. */
+  Stream<LoggedQuery> all() {
+    return Stream.concat(running.values().stream(), suspended.values().stream());
+  }
+
   public List<LoggedJob> runningStages(LoggedQuery query) {
     return query.stages().keySet().stream().map(jobs::get).filter(Objects::nonNull).toList();
   }
 
   /** Of any job that has no tasks of its own, and doesn't wait. */
   JobImage.Builder image(JobHistory history) {
-    LoggedQuery query = running.get(history.id());
+    LoggedQuery query = running.getOrDefault(history.id(), suspended.get(history.id()));
     return query != null ? query.image() : answers.addTo(history.image());
   }
 
   void enter(JobHistory history, JobImage image) {
-    if (history.state() == JobState.RUNNING) {
-      running.put(
-          history.id(), new LoggedQuery(history, image.getSpec(), image.getQuery(), storage));
+    if (history.state() == JobState.RUNNING || history.view().getRetryUntilMillis() != 0) {
+      (history.state() == JobState.RUNNING ? running : suspended)
+          .put(history.id(), new LoggedQuery(history, image.getSpec(), image.getQuery(), storage));
     } else {
       answers.enter(history.id(), image.getQuery());
     }
@@ -76,22 +89,17 @@ public final class LoggedQueries {
 
   long footprint() {
     return answers.footprint()
-        + running.values().stream()
-            .mapToLong(query -> Footprint.ofMessage(query.spec().getSerializedSize()))
-            .sum();
+        + all().mapToLong(query -> Footprint.ofMessage(query.spec().getSerializedSize())).sum();
   }
 
   /** See {@link JobSources}. Null unless it runs, or they are kept with its answer. */
   @Nullable LongStream held(long id) {
-    LoggedQuery query = running.get(id);
+    LoggedQuery query = running.getOrDefault(id, suspended.get(id));
     return query == null ? answers.sources(id) : sources(query);
   }
 
   private LongStream sources(LoggedQuery query) {
-    return JobSources.of(
-        query.spec(),
-        IntStream.range(0, query.spec().getInputsCount())
-            .mapToObj(place -> storage.input(StageIds.of(query.id(), place))));
+    return JobSources.of(query.spec(), query.tables());
   }
 
   /** Freezes all its tables in this one step. */
@@ -105,12 +113,14 @@ public final class LoggedQueries {
     history.remember(all);
     history.setInputRecords(
         spec.getProgram().getQuery().getTablesList().stream().mapToLong(QueryTable::getRows).sum());
-    if (admitted.hasOutput()) {
-      storage.limitOutput(spec.getOutput(), history.submitter(), admitted.getInputReadersList());
-    }
+
     history.query().clear();
     var image = QueryImage.newBuilder().setSerial(tables.size());
-    running.put(history.id(), new LoggedQuery(history, spec, image.build(), storage));
+    var query = new LoggedQuery(history, spec, image.build(), storage);
+    running.put(history.id(), query);
+    if (admitted.hasOutput()) {
+      query.limitOutput(admitted.getInputReadersList());
+    }
   }
 
   /** Does nothing unless the record is of a running query, or has one start again. */
@@ -138,6 +148,10 @@ public final class LoggedQueries {
   /** It has been taken out of the running jobs. */
   void stageEnded(LoggedJob stage, long time) {
     LoggedQuery query = requireNonNull(running.get(StageIds.shown(stage.id())));
+    if (stage.suspended()) {
+      suspend(query, stage, time);
+      return;
+    }
     query.stageEnded(stage);
     if (stage.history.state() != JobState.COMMITTED) {
       end(query, JobState.FAILED, stage.history.view().getFailure(), time);
@@ -147,6 +161,33 @@ public final class LoggedQueries {
       }
       end(query, JobState.COMMITTED, "", time);
     }
+  }
+
+  private void suspend(LoggedQuery query, LoggedJob stage, long time) {
+    running.remove(query.id());
+    suspended.put(query.id(), query);
+    query.history.takeLogsOf(stage.history);
+    query.history.ended(JobState.FAILED, stage.history.view().getFailure(), time);
+    query.history.suspended(stage.history.view().getRetryUntilMillis());
+    ended.accept(query.history, time);
+  }
+
+  /** A suspended stage has been retried. */
+  void stageResumed(LoggedJob stage, JobResumption resumption, long time) {
+    LoggedQuery query = requireNonNull(suspended.remove(StageIds.shown(stage.id())));
+    running.put(query.id(), query);
+    query.setMemory(stage.spec.getProgram().getMemoryBytes());
+    query.limitOutput(resumption.getInputReadersList());
+    query.history.resumed(time);
+    stage.history.forgetRetries();
+  }
+
+  /** A suspended stage's work has been given up. */
+  void stageAbandoned(LoggedJob stage) {
+    LoggedQuery query = requireNonNull(suspended.remove(StageIds.shown(stage.id())));
+    query.stageEnded(stage);
+    release(query);
+    query.history.abandoned(stage.history.view().getNotRetryable());
   }
 
   /** Who worked on a committed stage isn't remembered, so one doubted PC voids them all. */
@@ -198,13 +239,17 @@ public final class LoggedQueries {
     }
   }
 
-  private void end(LoggedQuery query, JobState state, String failure, long time) {
-    running.remove(query.id());
+  private void release(LoggedQuery query) {
     giveUp(query, List.copyOf(query.stages().keySet()));
     for (int place = 0; place < query.spec().getInputsCount(); place++) {
       storage.releaseInput(StageIds.of(query.id(), place));
     }
     LoggedJob.code(query.spec()).forEach(chunk -> storage.unpin(chunk.getObject().getId()));
+  }
+
+  private void end(LoggedQuery query, JobState state, String failure, long time) {
+    running.remove(query.id());
+    release(query);
     if (state != JobState.COMMITTED && !query.spec().getOutput().isEmpty()) {
       storage.unreserve(query.spec().getOutput());
     }

@@ -8,11 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.QueryImage;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
@@ -112,6 +116,30 @@ public final class LoggedQuery {
     history.setPriority(priority);
   }
 
+  /** Adds the readers of one start to those of earlier starts. */
+  void limitOutput(List<PrincipalSet> readers) {
+    List<PrincipalSet> all =
+        Stream.concat(spec.getInputReadersList().stream(), readers.stream()).distinct().toList();
+    spec = spec.toBuilder().clearInputReaders().addAllInputReaders(all).build();
+    storage.limitOutput(spec.getOutput(), history.submitter(), all);
+  }
+
+  void setMemory(long bytes) {
+    SubmitJob.Builder changed = spec.toBuilder();
+    changed.getProgramBuilder().setMemoryBytes(bytes);
+    spec = changed.build();
+  }
+
+  /** The job of the one stage that has yet to commit, in a query that has failed at its last. */
+  long lastStage() {
+    return stages.keySet().stream().filter(job -> !stage(job).hasSize()).findFirst().orElseThrow();
+  }
+
+  /** The files of all its tables. */
+  public Stream<FileList> tables() {
+    return IntStream.range(0, spec.getInputsCount()).mapToObj(this::table);
+  }
+
   void goStepwise() {
     SubmitJob.Builder changed = spec.toBuilder();
     changed.getProgramBuilder().getQueryBuilder().getLimitsBuilder().setStepwise(true);
@@ -139,6 +167,7 @@ public final class LoggedQuery {
         JobImage.newBuilder()
             .setSpec(stageSpec)
             .setSliceBytes(start.getSliceBytes())
+            .setByAdmin(history.submitter().role() == Identity.Role.ADMIN)
             .setRelease(decision.getRelease());
     image.getStatusBuilder().setJob(job).setUser(history.user()).setSubmittedMillis(time);
     var stageHistory = new JobHistory(image.build());

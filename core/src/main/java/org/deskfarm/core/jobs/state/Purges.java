@@ -1,6 +1,5 @@
 package org.deskfarm.core.jobs.state;
 
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -18,17 +17,14 @@ final class Purges {
   private static final int NAMED = 10;
 
   private final JobTable jobs;
-  private final Map<Long, LoggedJob> suspended;
 
   /** The unfinished jobs that read what the current change has purged. */
   private final Set<Long> readers = new TreeSet<>();
 
   private long erasures;
 
-  /** Shares the table's suspended jobs. */
-  Purges(JobTable jobs, Map<Long, LoggedJob> suspended) {
+  Purges(JobTable jobs) {
     this.jobs = jobs;
-    this.suspended = suspended;
   }
 
   long erasures() {
@@ -83,9 +79,10 @@ final class Purges {
   }
 
   private @Nullable LongStream held(long id) {
-    LoggedJob begun = suspended.containsKey(id) ? suspended.get(id) : jobs.running(id);
+    LoggedJob failed = jobs.suspended(id);
+    LoggedJob begun = failed != null ? failed : jobs.running(id);
     WaitingJob waiting = jobs.waiting(id);
-    if (begun != null) {
+    if (begun != null && !StageIds.isStage(begun.id())) {
       return JobSources.of(begun.spec, Stream.of(begun.splits.files()));
     }
     return waiting != null
@@ -97,9 +94,9 @@ final class Purges {
     if (!job.inputPurged()) {
       return;
     }
-    LoggedJob failed = suspended.remove(job.id());
+    LoggedJob failed = jobs.suspended(job.id());
     if (failed != null) {
-      failed.abandon(WHY);
+      jobs.abandon(failed, WHY);
     }
     job.eraseMessages(WHY);
     // An answer that is kept must still go with any other of its files.

@@ -123,7 +123,10 @@ public final class Shuffle {
     for (MapOutput run : output.getRunsList()) {
       written |= 1 << Math.clamp(run.getBand(), 0, MOST_BANDS);
     }
-    return laidOut() && written == (partitions == 0 || task.hasRange() ? 0 : bandsOf(task));
+    return laidOut()
+        && output.getSplitsLeft() >= 0
+        && output.getSplitsLeft() < Math.max(1, task.getSplitsCount())
+        && written == (partitions == 0 || task.hasRange() ? 0 : bandsOf(task));
   }
 
   private static List<Band> cut(KeyRanges ranges, List<Integer> counts) {

@@ -9,6 +9,7 @@ import org.deskfarm.format.wire.ColumnList;
 import org.deskfarm.format.wire.FileSummary;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.OutputLines;
+import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.SqlProgram;
 import org.deskfarm.format.wire.StageSize;
@@ -46,10 +47,14 @@ final class StageOutputs {
   }
 
   /** Gives a published part its schema, so that no reader has to find or guess one. */
-  static void addSchema(Manifest.Builder part, SqlProgram program, List<Winner> writers) {
+  static void addSchema(Manifest.Builder part, Program stage, List<Winner> writers) {
+    SqlProgram program = stage.getStage().getSql();
     List<TypedColumn> columns =
         StoredColumns.of(
-            (program.hasReduce() ? program.getReduce() : program.getMaps(0)).getColumnsList());
+            stage.getFunctionColumnsCount() > 0
+                ? stage.getFunctionColumnsList()
+                : (program.hasReduce() ? program.getReduce() : program.getMaps(0))
+                    .getColumnsList());
     part.setColumns(ColumnList.newBuilder().addAllColumns(columns).build().toByteString())
         .setSummary(FileSummary.newBuilder().setRows(size(writers).getRows()))
         .setReading(

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.RecordKind;
@@ -55,12 +56,10 @@ public final class StageSpecs {
     program.getMapsList().forEach(map -> spec.addSkipped(skipped(query, map)));
     if (program.getAnswer() && !whole.getOutput().isEmpty()) {
       stage.setPublishes(true);
-      spec.setOutput(whole.getOutput()).setPartSuffix(".csv");
+      spec.setOutput(whole.getOutput()).setReplace(whole.getReplace()).setPartSuffix(".csv");
     }
     if (program.getAnswer() && whole.getShippedCount() > 0) {
-      spec.addShipped(0, whole.getShipped(0))
-          .getProgramBuilder()
-          .addAllPythons(whole.getProgram().getPythonsList());
+      callFunction(whole, spec);
     }
     spec.getProgramBuilder()
         .setStage(stage)
@@ -69,6 +68,21 @@ public final class StageSpecs {
         .setMemoryBytes(whole.getProgram().getMemoryBytes())
         .setTimeoutMillis(whole.getProgram().getTimeoutMillis());
     return spec.build();
+  }
+
+  private static void callFunction(SubmitJob query, SubmitJob.Builder stage) {
+    for (ShippedFile file : query.getShippedList().reversed()) {
+      stage.addShipped(0, file);
+    }
+    Program function = query.getProgram();
+    stage
+        .getProgramBuilder()
+        .addAllPythons(function.getPythonsList())
+        .addAllFunctionColumns(function.getFunctionColumnsList())
+        .setShares(function.getShares());
+    if (function.getShares() > 0) {
+      stage.putMapsByFile(noTable().path(0), function.getShares());
+    }
   }
 
   /** The files that each of its tasks may read whole. */
@@ -98,7 +112,11 @@ public final class StageSpecs {
     return StageSources.shared(map)
         .map(query::files)
         .filter(files -> files.count() > 0)
-        .orElseGet(() -> FileList.nameless("no table", Manifest.getDefaultInstance()));
+        .orElseGet(StageSpecs::noTable);
+  }
+
+  private static FileList noTable() {
+    return FileList.nameless("no table", Manifest.getDefaultInstance());
   }
 
   /** The size of the {@link #input} that is not skipped. */

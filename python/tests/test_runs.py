@@ -1,0 +1,245 @@
+"""Simulations that last: stored results, retries, kept failures and shipped environments."""
+
+import dataclasses
+import enum
+import json
+import os
+import pickle
+import random
+import subprocess
+import sys
+import tarfile
+import unittest
+import venv
+import zipfile
+from collections import Counter
+from datetime import date, datetime, time, timezone
+from decimal import Decimal
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import deskfarm  # type: ignore[import]
+import numpy  # type: ignore[import]
+import pyarrow as pa  # type: ignore[import]
+from cluster import command, farm, states
+
+
+@dataclasses.dataclass
+class Year:
+    seed: int
+    loss: float
+
+
+class Pair(NamedTuple):
+    low: int
+    high: int
+
+
+class Line(enum.Enum):
+    MOTOR = 1
+
+
+SEEN: list[int] = []
+
+
+def note(file: Path, number: int) -> None:
+    with file.open("a") as lines:
+        lines.write(f"{number}\n")
+
+
+def noted(file: Path) -> Counter[int]:
+    return Counter(map(int, file.read_text().split()))
+
+
+def install(name: str, **sources: str) -> str:
+    """Gives the Python of a new environment with these modules."""
+    venv.create(name, symlinks=True, system_site_packages=True)
+    for module, source in sources.items():
+        (next(Path(name).glob("lib/*/site-packages")) / f"{module}.py").write_text(source)
+    return os.path.abspath(f"{name}/bin/python")
+
+
+class Stored(unittest.TestCase):
+    def test_a_later_process_reads_the_list(self) -> None:
+        made = [Year(1, 2.5), Pair(1, 2), bytes(range(256)) * 5000, None, "a,\"b\"\n"]
+        self.assertTrue(farm.map(lambda item: item, made, output="/runs/kinds") == made)
+        self.assertTrue(farm.results("/runs/kinds") == made)
+        program = "import deskfarm; a, b, *_ = deskfarm.connect().results('/runs/kinds'); print(a.loss, b.high)"
+        self.assertEqual(subprocess.check_output([sys.executable, "-c", program], text=True), "2.5 2\n")
+
+    def test_an_output_is_replaced_only_on_request(self) -> None:
+        farm.map(abs, [-1], output="/runs/twice")
+        self.assertRaisesRegex(deskfarm.ProgrammingError, "exists", farm.map, abs, [-2], output="/runs/twice")
+        self.assertEqual(farm.map(abs, [], output="/runs/twice", replace=True), [])
+        self.assertEqual(farm.results("/runs/twice"), [])
+
+    def test_what_is_no_whole_run_is_refused(self) -> None:
+        farm.sql("SELECT 1 AS n").store("/runs/table")
+        self.assertRaisesRegex(deskfarm.ProgrammingError, "not the results", farm.results, "/runs/table")
+        farm.map(abs, range(9), output="/runs/cut")
+        command("rm", "/runs/cut/part-00000.csv")
+        self.assertRaisesRegex(deskfarm.ProgrammingError, "one whole map", farm.results, "/runs/cut")
+        self.assertRaisesRegex(ValueError, "need an output", farm.map, abs, [1], detach=True)
+
+    def test_stored_results_can_name_no_class_but_the_readers_own(self) -> None:
+        forged = deskfarm._results.dump(subprocess.Popen, [subprocess.Popen])
+        self.assertIsNot(deskfarm._results.load(forged, deskfarm._pickling.own_class), subprocess.Popen)
+        self.assertRaises(pickle.PickleError, deskfarm._results.load, pickle.dumps(print), deskfarm._pickling.own_class)
+
+    def test_a_retry_runs_only_what_has_not_finished(self) -> None:
+        calls, mended = Path("calls").absolute(), Path("mended").absolute()
+
+        def simulate(number: int) -> Any:
+            note(calls, number)
+            if number == 299 and not mended.exists():
+                while len(noted(calls)) < 300:
+                    pass
+                raise ValueError("no rate")
+            return Line.MOTOR, number
+
+        run = farm.map(simulate, range(300), output="/runs/retried", detach=True)
+        self.assertRaisesRegex(deskfarm.DatabaseError, "(?s)ValueError: no rate.*item 299", run.wait)
+        failed, before = json.loads(command("job", "list", "--json"))[-1], noted(calls)
+        self.assertEqual((failed["id"], failed["state"]), (run.job, "failed"))
+        mended.touch()
+        run.retry()
+        self.assertEqual(run.results(), [(Line.MOTOR, number) for number in range(300)])
+        self.assertEqual((noted(calls) - before).total(), 300 - failed["output_records"])
+        self.assertGreater(failed["output_records"], 150)
+
+    def test_a_failure_can_be_kept(self) -> None:
+        results = farm.map(lambda premium: 1 / premium, [2, 0, 4], errors="keep", output="/runs/kept")
+        self.assertEqual(results, [0.5, deskfarm.Failure(1, "ZeroDivisionError", "division by zero", ""), 0.25])
+        self.assertIn("in <lambda>", farm.results("/runs/kept")[1].traceback)
+        self.assertEqual(states("map <lambda>")[-1], "committed")
+
+    def test_but_not_what_a_pc_lacks(self) -> None:
+        self.assertRaisesRegex(deskfarm.DatabaseError, "No module named", farm.map, __import__, ["no_such"],
+                               errors="keep")
+
+    def test_a_crash_or_a_hang_names_its_item(self) -> None:
+        self.assertRaisesRegex(deskfarm.DatabaseError, "status 3.*item 7", farm.map,
+                               lambda n: n == 7 and os._exit(3), range(9), tasks=1)
+        self.assertRaisesRegex(deskfarm.DatabaseError, "nothing for.*item 2", farm.map,
+                               lambda n: n == 2 and any(iter(int, 1)), range(3), tasks=1, task_timeout="2s")
+
+    def test_a_functions_rows_are_stored_with_their_types(self) -> None:
+        moment = datetime(2024, 2, 29, 1, 2, 3, 4)
+        values: dict[str, list[object]] = {
+            "BOOLEAN": [True, False], "TINYINT": [-128], "UBIGINT": [2**63 - 1], "FLOAT": [0.1],
+            "DOUBLE": [0.1, 1e300, -0.0, float("inf"), 5e-324], "DECIMAL(9,2)": [Decimal("-1.10")],
+            "DECIMAL(38,20)": [Decimal("1e-20"), Decimal(0)], "DATE": [date.min], "TIME": [time(1, 2, 3, 4)],
+            "TIMESTAMP": [moment], "TIMESTAMPTZ": [moment.replace(tzinfo=timezone.utc)],
+            "VARCHAR": ["", "a,\"b\"\r\n", "NULL", " é ", "007"], "BLOB": [b"", b"\x00\\,\xff"]}
+        for kind, given in values.items():
+            with self.subTest(kind):
+                table = farm.sql("SELECT [1] AS unstorable").map_batches(lambda _: {"x": [None, *given]}, f"x {kind}")
+                stored = table.store("/runs/typed", replace=True).results()
+                self.assertEqual(repr(stored.to_arrow().to_pydict()), repr(table.to_arrow().to_pydict()))
+        lists = farm.sql("SELECT 1").map_batches(lambda _: None, "x INT[]")
+        self.assertRaisesRegex(deskfarm.ProgrammingError, "can't hold", lists.store, "/runs/lists")
+
+    def test_stored_batches_are_retried_after_a_shuffle(self) -> None:
+        mended = Path("scored").absolute()
+
+        def score(batch: Any) -> Any:
+            if 7 in batch["k"].to_numpy() and not mended.exists():
+                raise KeyError("no such region")
+            return {"k": batch["k"], "twice": batch["n"].to_numpy() * 2}
+
+        farm.sql("SELECT range % 50000 AS k FROM range(300000)").store("/runs/rows")
+        query = farm.sql("SELECT k, count(*) AS n FROM '/runs/rows' GROUP BY k", reducers=5, one_task="1kB")
+        run = query.map_batches(score, "k BIGINT, twice BIGINT").store("/runs/scores", detach=True)
+        self.assertRaisesRegex(deskfarm.DatabaseError, "no such region", run.wait)
+        mended.touch()
+        run.retry()
+        totals = farm.sql("SELECT count(*), count(DISTINCT k), sum(twice) FROM '/runs/scores'").to_polars().row(0)
+        self.assertEqual(totals, (50000, 50000, 600000))
+
+
+class AsInANewProcess(unittest.TestCase):
+    def test_no_item_sees_what_another_did(self) -> None:
+        def visit(number: int) -> Any:
+            SEEN.append(number)
+            before = os.listdir(), numpy.geterr()["over"], os.environ.get("VISITED")
+            Path("visited").touch()
+            numpy.seterr(over="raise")
+            os.environ["VISITED"] = "yes"
+            return SEEN, before
+
+        self.assertEqual(farm.map(visit, range(20), tasks=1), [([n], ([], "warn", None)) for n in range(20)])
+
+    def test_packages_are_imported_once_and_draw_as_they_would(self) -> None:
+        imports = Path("imports").absolute()
+        python = install("drawing", weather=f"""
+import random, numpy
+open("{imports}", "a").write("0\\n")
+FREE = [random.Random(), numpy.random.default_rng(), numpy.random.RandomState()]
+FIXED = [random.Random(5), numpy.random.default_rng(5), numpy.random.RandomState(5), random, numpy.random]
+SEEDS = numpy.random.SeedSequence()
+random.seed(5), numpy.random.seed(5)
+""")
+
+        def draw(_: int) -> Any:
+            weather: Any = __import__("weather")
+            free = [*weather.FREE, numpy.random.default_rng(weather.SEEDS.spawn(1)[0])]
+            return [each.random() for each in free], [each.random() for each in weather.FIXED]
+
+        free, fixed = zip(*farm.map(draw, range(30), tasks=1, python=python))
+        self.assertEqual(len(set(sum(free, []))), 30 * 4)
+        old, new = numpy.random.RandomState(5).random(), numpy.random.default_rng(5).random()
+        self.assertEqual(list(fixed), [[random.Random(5).random(), new, old, random.Random(5).random(), old]] * 30)
+        self.assertEqual(noted(imports).total(), 2)
+
+    def test_an_item_may_choose_what_it_imports(self) -> None:
+        python = install("editions", tariff="EDITION = 1\n")
+        Path("newer").mkdir()
+        Path("newer/tariff.py").write_text("EDITION = 2\n")
+
+        def edition(folder: str) -> Any:
+            sys.path.insert(0, folder)
+            return getattr(__import__("tariff"), "EDITION")
+
+        self.assertEqual(farm.map(edition, ["/none", os.path.abspath("newer")] * 2, tasks=1, python=python), [1, 2] * 2)
+
+    def test_a_function_may_hold_a_polars_frame(self) -> None:
+        import polars  # type: ignore[import]
+        rates = polars.DataFrame({"k": range(1000)}).with_columns(rate=polars.col("k") * 2)
+        totals = farm.map(lambda n: rates.filter(polars.col("k") < n).group_by(True).sum()["rate"][0], [2, 3], tasks=1,
+                          task_timeout="30s")
+        self.assertEqual(totals, [2, 6])
+
+    def test_what_items_share_is_sent_once_and_changed_by_none(self) -> None:
+        curve = numpy.zeros(1_000_000)
+
+        def shock(item: tuple[Any, int]) -> float:
+            item[0][0] += item[1]
+            return float(item[0][0])
+
+        self.assertEqual(farm.map(shock, [(curve, n) for n in range(200)]), list(range(200)))
+
+
+class Environments(unittest.TestCase):
+    def test_a_whole_environment_brings_its_python(self) -> None:
+        install("packed", mortality="RATE = 0.01\n")
+        with tarfile.open("packed.tar.gz", "w:gz") as archive:
+            archive.add("packed")
+
+        def rate(_: Any) -> Any:
+            return {"rate": [getattr(__import__("mortality"), "RATE")]}
+
+        self.assertEqual(farm.map(rate, [1], env="packed.tar.gz", python="python9"), [{"rate": [0.01]}])
+        table = farm.sql("SELECT 1").map_batches(rate, "rate DOUBLE", env=Path("packed.tar.gz"))
+        self.assertEqual(table.to_arrow(), pa.table({"rate": [0.01]}))
+
+    def test_each_job_gets_the_packages_that_it_shipped(self) -> None:
+        for edition in [1, 2]:
+            with zipfile.ZipFile("packages.zip", "w") as archive:
+                archive.writestr("lapses/__init__.py", f"EDITION = {edition}\n")
+            editions = farm.map(lambda _: getattr(__import__("lapses"), "EDITION"), range(9), env="packages.zip")
+            self.assertEqual(editions, [edition] * 9)
+
+    def test_what_is_no_archive_is_refused(self) -> None:
+        self.assertRaisesRegex(deskfarm.ProgrammingError, "is no file", farm.map, abs, [1], env="no-such.tar")
+        Path("environment.yml").write_text("dependencies: [numpy]\n")
+        self.assertRaisesRegex(deskfarm.DatabaseError, "not a zip", farm.map, abs, [1], env="environment.yml")
