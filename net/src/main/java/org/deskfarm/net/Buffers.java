@@ -4,10 +4,6 @@ import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledDirectByteBuf;
 import io.netty.buffer.UnpooledHeapByteBuf;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,24 +18,35 @@ public final class Buffers extends AbstractByteBufAllocator {
 
   private final long mostSpareBytes;
 
-  // Guarded by this. By size class, with the last one released, which the CPU's cache has, in
-  // front.
-  private final List<Deque<Reusable>> spare =
-      Stream.<Deque<Reusable>>generate(ArrayDeque::new)
-          .limit(sizeClass(LARGEST_BYTES) + 1L)
-          .toList();
+  // Guarded by this. By size class, the last one released, which the CPU's cache has.
+  private final @Nullable Reusable[] spare = new Reusable[sizeClass(LARGEST_BYTES) + 1];
   private long spareBytes;
+  private long trims;
 
   Buffers(long mostSpareBytes) {
     super(true);
     this.mostSpareBytes = mostSpareBytes;
   }
 
-  /** Gives the buffers that aren't in use back to the system. */
+  /** Gives the buffers that nobody has used since the last call back to the system. */
   public synchronized void trim() {
-    spare.forEach(buffers -> buffers.forEach(Reusable::free));
-    spare.forEach(Deque::clear);
-    spareBytes = 0;
+    for (int sizeClass = 0; sizeClass < spare.length; sizeClass++) {
+      Reusable lastKept = null;
+      Reusable buffer = spare[sizeClass];
+      for (; buffer != null && buffer.releasedAfter == trims; buffer = buffer.older) {
+        lastKept = buffer;
+      }
+      if (lastKept == null) {
+        spare[sizeClass] = null;
+      } else {
+        lastKept.older = null;
+      }
+      for (; buffer != null; buffer = buffer.older) {
+        spareBytes -= buffer.size;
+        buffer.free();
+      }
+    }
+    trims++;
   }
 
   synchronized long spareBytes() {
@@ -58,18 +65,19 @@ public final class Buffers extends AbstractByteBufAllocator {
 
   @Override
   protected ByteBuf newDirectBuffer(int capacity, int maxCapacity) {
-    if (capacity > LARGEST_BYTES || rounded(capacity) > maxCapacity) {
+    int size = rounded(Math.min(capacity, LARGEST_BYTES));
+    if (capacity > LARGEST_BYTES || size > maxCapacity) {
       return new UnpooledDirectByteBuf(this, capacity, maxCapacity);
     }
-    Reusable buffer = take(rounded(capacity));
-    return (buffer == null ? new Reusable(rounded(capacity)) : buffer).open(maxCapacity);
+    Reusable buffer = take(size);
+    return (buffer == null ? new Reusable(size) : buffer).open(maxCapacity);
   }
 
   /** Up to one of four sizes between each two powers of two. */
   private static int rounded(int capacity) {
     int least = Math.max(capacity, SMALLEST_BYTES);
     int step = Integer.highestOneBit(least) / 4;
-    return Math.ceilDiv(least, step) * step;
+    return (least + step - 1) & -step;
   }
 
   /** Numbers the rounded sizes. */
@@ -79,8 +87,13 @@ public final class Buffers extends AbstractByteBufAllocator {
   }
 
   private synchronized @Nullable Reusable take(int capacity) {
-    Reusable buffer = spare.get(sizeClass(capacity)).poll();
-    spareBytes -= buffer == null ? 0 : capacity;
+    int sizeClass = sizeClass(capacity);
+    Reusable buffer = spare[sizeClass];
+    if (buffer != null) {
+      spare[sizeClass] = buffer.older;
+      buffer.older = null;
+      spareBytes -= capacity;
+    }
     return buffer;
   }
 
@@ -89,12 +102,19 @@ public final class Buffers extends AbstractByteBufAllocator {
       return false;
     }
     spareBytes += buffer.size;
-    spare.get(sizeClass(buffer.size)).push(buffer);
+    int sizeClass = sizeClass(buffer.size);
+    buffer.older = spare[sizeClass];
+    buffer.releasedAfter = trims;
+    spare[sizeClass] = buffer;
     return true;
   }
 
   private final class Reusable extends UnpooledDirectByteBuf {
     private final int size;
+
+    // While it is spare: the next of its size, and how many trims there had been.
+    private @Nullable Reusable older;
+    private long releasedAfter;
 
     Reusable(int size) {
       super(Buffers.this, size, size);

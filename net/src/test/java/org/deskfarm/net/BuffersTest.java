@@ -55,6 +55,21 @@ class BuffersTest {
       assertThat(buffers.spareBytes()).isBetween(0L, (long) MOST_SPARE);
     }
     buffers.trim();
+    buffers.trim();
     assertThat(buffers.spareBytes()).isZero();
+  }
+
+  @Test
+  void aTrimSparesOnlyWhatWasUsedSinceTheLast() {
+    ByteBuf idle = buffers.directBuffer(1024);
+    ByteBuf busy = buffers.directBuffer(1024);
+    idle.release();
+    busy.release();
+    buffers.trim();
+    buffers.directBuffer(1024).release();
+    buffers.trim();
+
+    assertThat(buffers.spareBytes()).isEqualTo(1024);
+    assertThat(buffers.directBuffer(1024)).isSameAs(busy);
   }
 }

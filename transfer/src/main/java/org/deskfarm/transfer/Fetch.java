@@ -136,13 +136,19 @@ final class Fetch<T> {
     }
     try (FileChannel file = FileChannel.open(copy.toPath())) {
       ObjectIndex index = ObjectIndex.read(id, ByteSource.of(file), file.size());
-      Map<ObjectSlice, T> pieces = new LinkedHashMap<>();
+      Map<ObjectSlice, T> pieces =
+          new LinkedHashMap<>(destination.shared(index, copy.toPath(), piecesOf(id)));
       for (ObjectSlice piece : piecesOf(id)) {
         long length = index.length(piece.first(), piece.count());
         Bytes bytes =
             Bytes.of(file.position(index.position(piece.first())), length)
-                .checkedBy(ObjectVerifier.ofSections(id, piece.first(), piece.count()));
-        pieces.put(piece, destination.receive(piece, length, bytes.countedBy(progress)));
+                .checkedBy(ObjectVerifier.ofSections(id, piece.first(), piece.count()))
+                .countedBy(progress);
+        if (pieces.containsKey(piece)) {
+          bytes.writeTo(_ -> {});
+        } else {
+          pieces.put(piece, destination.receive(piece, length, bytes));
+        }
       }
       arrived(id, pieces);
     } catch (IOException e) {

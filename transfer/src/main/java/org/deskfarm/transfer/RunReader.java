@@ -32,6 +32,8 @@ public final class RunReader implements Closeable {
   /** Hears of each run of which all pieces are here and checked. */
   public interface Arrivals {
     /**
+     * Is called on the thread that reads.
+     *
      * @param run its place among those that were asked for
      * @param pieces in the order of the sections that were asked for. They lack only the digest
      */

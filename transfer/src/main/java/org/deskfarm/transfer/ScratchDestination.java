@@ -2,6 +2,7 @@ package org.deskfarm.transfer;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ScratchDestination implements Destination<Extent>, Closeable {
   private static final Logger log = LoggerFactory.getLogger(ScratchDestination.class);
-  private static final AtomicLong REBUILDS = new AtomicLong();
+  private static final AtomicLong FILES = new AtomicLong();
 
   private final Function<ObjectSlice, Path> fileOf;
 
@@ -41,11 +42,24 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
       return Map.of();
     }
     try (var _ = local.use(id, () -> {})) {
-      return extents(id, held, pieces);
+      return extents(ObjectIndex.read(id, held), held, pieces);
     } catch (IOException e) {
       local.check(id);
       return Map.of();
     }
+  }
+
+  /** A link keeps the file whatever its holder does, and takes no fresh pages. */
+  @Override
+  public Map<ObjectSlice, Extent> shared(ObjectIndex index, Path copy, List<ObjectSlice> pieces) {
+    Path link = newFile("shared-", pieces);
+    try {
+      Files.createLink(link, copy);
+    } catch (IOException | UnsupportedOperationException _) {
+      // It is on another volume, or another account's.
+      return Map.of();
+    }
+    return extents(index, link, pieces);
   }
 
   @Override
@@ -65,8 +79,7 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
   public Map<ObjectSlice, Extent> rebuilt(ObjectRef object, List<ObjectSlice> pieces, Bytes bytes)
       throws IOException, InterruptedException {
     requireRoom(object.getSize());
-    Path whole =
-        fileOf.apply(pieces.getFirst()).resolveSibling("rebuilt-" + REBUILDS.incrementAndGet());
+    Path whole = newFile("rebuilt-", pieces);
     files.write(whole, object.getSize(), bytes);
     if (local != null) {
       try {
@@ -76,7 +89,7 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
         log.info("Could not keep a rebuilt object: {}", e.getMessage());
       }
     }
-    return extents(object.getId(), whole, pieces);
+    return extents(ObjectIndex.read(object.getId(), whole), whole, pieces);
   }
 
   void keep() {
@@ -88,9 +101,12 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
     files.close();
   }
 
-  private static Map<ObjectSlice, Extent> extents(long id, Path whole, List<ObjectSlice> pieces)
-      throws IOException {
-    ObjectIndex index = ObjectIndex.read(id, whole);
+  private Path newFile(String kind, List<ObjectSlice> pieces) {
+    return fileOf.apply(pieces.getFirst()).resolveSibling(kind + FILES.incrementAndGet());
+  }
+
+  private static Map<ObjectSlice, Extent> extents(
+      ObjectIndex index, Path whole, List<ObjectSlice> pieces) {
     Map<ObjectSlice, Extent> extents = new HashMap<>();
     pieces.forEach(piece -> extents.put(piece, index.extent(whole, piece.first(), piece.count())));
     return extents;

@@ -18,14 +18,19 @@ import org.deskfarm.format.parity.Galois;
 final class SumBlock {
   static final int FOLD_BYTES = 1024;
 
+  private static final byte[] ZEROS = new byte[FOLD_BYTES];
+
   final byte[] bytes = new byte[Bytes.BLOCK_BYTES];
 
   /** What the fold of the bytes must be. */
   final byte[] fold = new byte[FOLD_BYTES];
 
   void clear() {
-    Arrays.fill(bytes, (byte) 0);
-    Arrays.fill(fold, (byte) 0);
+    // The quick compiler would fill them a byte at a time.
+    for (int at = 0; at < bytes.length; at += FOLD_BYTES) {
+      System.arraycopy(ZEROS, 0, bytes, at, FOLD_BYTES);
+    }
+    System.arraycopy(ZEROS, 0, fold, 0, FOLD_BYTES);
   }
 
   /** Takes the first {@code length} bytes to be right. */

@@ -290,6 +290,31 @@ class ReadingTest extends OfficeTest {
   }
 
   @Test
+  void aNeighboursFileIsNotCopiedAndOutlastsItsDeletion() throws Exception {
+    open("aaaa");
+    Sample sample = Sample.of(9, 900);
+    office.putOn(sample, 0, 1, 2);
+    var known = Locations.newBuilder();
+    Path theirs = peer(0).fileOf(sample.id());
+    known
+        .addLocationsBuilder()
+        .setNearestFolder(theirs.getParent().toString())
+        .setObject(sample.ref());
+
+    Fetched<Extent> fetched =
+        peer(3)
+            .storage
+            .transfers(office)
+            .fetchToFiles(
+                List.of(sample.piece(1)), known.build(), _ -> folder.resolve("pieces"), _ -> {});
+
+    assertThat(Files.isSameFile(Path.of(fetched.found().get(sample.piece(1)).getFile()), theirs))
+        .isTrue();
+    Files.delete(theirs);
+    sample.assertInFiles(fetched, 1);
+  }
+
+  @Test
   void aFetchCanBeInterrupted() throws Exception {
     open("aaa");
     Sample sample = Sample.of(4_000_000);
