@@ -18,9 +18,11 @@ import org.deskfarm.core.store.placement.DepotBooking;
 import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.ShuffleRoles;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.Winner;
@@ -29,6 +31,9 @@ import org.deskfarm.format.wire.Winner;
 final class GatheredExchange implements RunExchange {
   /** Bytes of runs for each byte of input, until a map has won. */
   private static final double USUAL_EXPANSION = 0.125;
+
+  /** A leader that falls loses no more than this of its choices, and a quick job logs none. */
+  private static final long ROLES_MILLIS = 500;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -42,6 +47,7 @@ final class GatheredExchange implements RunExchange {
   private final StalledFetchDetector stalledFetches;
   private final BaseReach base;
   private final List<MapOutputFeed> feeds = new ArrayList<>();
+  private long rolesReviewedAt;
 
   GatheredExchange(
       LoggedJob job, SchedulerContext context, Bands bands, RangeSizes sizes, Crew crew) {
@@ -50,6 +56,8 @@ final class GatheredExchange implements RunExchange {
     this.bands = bands;
     this.crew = crew;
     depots = context.store.bookDepots(job.id());
+    depots.inherit(job.shuffle.roles.floors());
+    rolesReviewedAt = context.now();
     baseWait = new BaseWait(job, context, bands.influx);
     homes = new ReducerAssignment(job, context, bands, sizes, baseWait::mayGather);
     losses =
@@ -128,6 +136,24 @@ final class GatheredExchange implements RunExchange {
   @Override
   public void publish() {
     feeds.forEach(MapOutputFeed::tick);
+    if (context.now() - rolesReviewedAt >= ROLES_MILLIS) {
+      rolesReviewedAt = context.now();
+      reviewRoles();
+    }
+  }
+
+  private void reviewRoles() {
+    if (!job.winners.mapsComplete()) {
+      depots.refresh();
+    }
+    var changes =
+        ShuffleRoles.newBuilder()
+            .addAllFloors(depots.takeChanges())
+            .addAllHomes(homes.takeChanges());
+    if (changes.getFloorsCount() + changes.getHomesCount() > 0) {
+      context.records.append(
+          JobRecord.newBuilder().setJob(job.id()).setRoles(changes), true, _ -> {});
+    }
   }
 
   @Override

@@ -27,6 +27,7 @@ import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.HomeRole;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.Stage;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,13 @@ final class ReducerAssignment implements Homes {
   private final RangeSizes sizes;
   private final BooleanSupplier mayGather;
   private final Map<String, Absence> absences = new LinkedHashMap<>();
+
+  /** The homes that an earlier leader chose, and that have yet to find this one. */
+  private final Map<String, List<Integer>> inherited = new LinkedHashMap<>();
+
+  /** By home, its ranges, if they have grown or been taken away since the log last heard. */
+  private final Map<String, List<Integer>> unlogged = new LinkedHashMap<>();
+
   private final Map<Integer, Integer> claims = new HashMap<>();
   private final NavigableSet<Integer> homeless = new TreeSet<>();
   private final Map<WorkerState, NavigableSet<Integer>> homes = new LinkedHashMap<>();
@@ -118,7 +126,18 @@ final class ReducerAssignment implements Homes {
     this.context = context;
     this.bands = bands;
     this.sizes = sizes;
+    job.shuffle.roles.homes().forEach(home -> inherited.put(home.getPeer(), home.getRangesList()));
     recount(false);
+  }
+
+  /** What the log lacks, which is then taken to have it. */
+  List<HomeRole> takeChanges() {
+    List<HomeRole> changes = new ArrayList<>();
+    unlogged.forEach(
+        (peer, ranges) ->
+            changes.add(HomeRole.newBuilder().setPeer(peer).addAllRanges(ranges).build()));
+    unlogged.clear();
+    return changes;
   }
 
   @Override
@@ -148,6 +167,13 @@ final class ReducerAssignment implements Homes {
    */
   void recount(boolean patient) {
     stale |= absences.values().removeIf(absence -> !patient || context.now() >= absence.until);
+    for (String peer : List.copyOf(inherited.keySet())) {
+      if (context.sessionManager.session(peer) != null || !context.store.isAwaited(peer)) {
+        inherited.remove(peer);
+        unlogged.putIfAbsent(peer, List.of());
+        stale = true;
+      }
+    }
     if (!stale) {
       return;
     }
@@ -160,12 +186,13 @@ final class ReducerAssignment implements Homes {
     }
     for (var home : homes.entrySet()) {
       if (home.getValue().retainAll(unfinished)) {
-        tell(home.getKey());
+        order(home.getKey());
       }
     }
     int[] housed = new int[job.shuffle.ranges().count()];
     homes.values().forEach(ranges -> ranges.forEach(range -> housed[range]++));
     absences.values().forEach(absence -> absence.ranges.forEach(range -> housed[range]++));
+    inherited.values().forEach(ranges -> ranges.forEach(range -> housed[range]++));
     unfinished.removeIf(range -> housed[range] >= wanted(range));
     homeless.clear();
     homeless.addAll(unfinished);
@@ -176,7 +203,14 @@ final class ReducerAssignment implements Homes {
    * workers} that read their band.
    */
   private void settle(Set<WorkerState> fit, Set<WorkerState> workers) {
-    homes.keySet().stream().filter(worker -> !fit.contains(worker)).toList().forEach(this::evict);
+    // One that has just found a new leader is not fit until its disk has been compared with the
+    // log.
+    homes.keySet().stream()
+        .filter(worker -> !fit.contains(worker))
+        .filter(
+            worker -> context.sessionManager.settled() || context.store.reconciled(worker.session))
+        .toList()
+        .forEach(this::evict);
     if (job.kept.hasBase() && !homeless.isEmpty()) {
       settleAtBase(workers);
     }
@@ -318,6 +352,12 @@ final class ReducerAssignment implements Homes {
     Absence absence = absences.remove(worker.name());
     if (absence != null) {
       homeless.addAll(absence.ranges);
+      invalidate();
+    }
+    List<Integer> logged = inherited.remove(worker.name());
+    if (logged != null) {
+      logged.stream().filter(range -> job.winners.open(Tasks.reduce(range))).forEach(homeless::add);
+      unlogged.put(worker.name(), List.of());
       invalidate();
     }
   }
@@ -493,6 +533,15 @@ final class ReducerAssignment implements Homes {
   }
 
   private void tell(WorkerState worker) {
+    if (isHome(worker)
+        || unlogged.containsKey(worker.name())
+        || job.shuffle.roles.isHome(worker.name())) {
+      unlogged.put(worker.name(), List.copyOf(at(worker)));
+    }
+    order(worker);
+  }
+
+  private void order(WorkerState worker) {
     var gather =
         Gather.newBuilder()
             .setJob(job.id())

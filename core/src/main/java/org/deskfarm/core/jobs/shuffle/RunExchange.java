@@ -28,14 +28,14 @@ import org.deskfarm.format.wire.TaskName;
  *   <li>Any number of attempts may run one task, at once or in turn, under any leaders. Each writes
  *       objects of its own, and reports only once every one has three synced copies.
  *   <li>The log alone says whose output counts, and the exchange hears of that as a {@link
- *       Winners.Listener}. It never logs, deletes or starts anything.
+ *       Winners.Listener}. It never deletes or starts anything.
  *   <li>A reduce waits until it has a piece of every winning run, and reports a digest of those
  *       that it read. {@link Winners} refuses it if they were others. So an exchange that is late
  *       or wrong costs time, and never the answer.
  *   <li>A finished task runs again only when {@link #lost} names it. That attempt is ordered only
  *       if the output is {@link #stillLost}, and is dropped once it has {@link #recovered}.
- *   <li>Nothing here outlives the leader. The next one opens another from the log and from what
- *       peers say as they join, while they go on writing and gathering.
+ *   <li>The log has the depots and the homes. The next leader opens another exchange from that and
+ *       from what peers say as they join, while they go on writing and gathering.
  * </ul>
  */
 public interface RunExchange extends Winners.Listener {

@@ -311,6 +311,7 @@ public final class JobTable {
       case FAILED -> job.fail(record.getFailed(), time);
       case LAYOUT -> job.layOut(record.getLayout());
       case MOVE -> job.shuffle.move(record.getMove());
+      case ROLES -> job.shuffle.roles.apply(record.getRoles());
       case REVOKE -> job.revoke(record.getRevoke());
       case PURITY -> job.judge(record.getPurity());
       case CANCEL -> job.end(JobState.CANCELLED, "cancelled by " + user.name(), time);

@@ -9,6 +9,7 @@ import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.ShuffleImage;
 import org.deskfarm.format.wire.ShuffleLayout;
+import org.deskfarm.format.wire.ShuffleRoles;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 
@@ -22,6 +23,8 @@ import org.deskfarm.format.wire.TaskOutput;
 public final class Shuffle {
   public static final int MOST_BANDS = 8;
 
+  public final LoggedRoles roles = new LoggedRoles();
+
   private final int partitions;
   private final ShuffleImage.Builder image;
   private KeyRanges ranges;
@@ -29,13 +32,15 @@ public final class Shuffle {
 
   Shuffle(int partitions, ShuffleImage saved) {
     this.partitions = partitions;
-    image = saved.toBuilder().clearSplitHashes();
+    image = saved.toBuilder().clearSplitHashes().clearRoles();
+    roles.apply(saved.getRoles());
     ranges = new KeyRanges(partitions, saved.getBoundariesList());
     bands = cut(ranges, saved.getBandRangesList());
   }
 
   ShuffleImage.Builder image() {
-    return image.clone();
+    ShuffleRoles all = roles.image();
+    return all.getSerializedSize() == 0 ? image.clone() : image.clone().setRoles(all);
   }
 
   public boolean laidOut() {

@@ -98,6 +98,9 @@ public interface ObjectLocations {
   /** Whether peers are going so fast that a rebuild is likely to lose a source. */
   boolean storming();
 
+  /** Whether the log has the peer as present, and it may only be slow to find this leader. */
+  boolean isAwaited(String peer);
+
   /** Whether this peer's copies count yet. */
   boolean reconciled(Session peer);
 

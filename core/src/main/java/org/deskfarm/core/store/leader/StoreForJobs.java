@@ -228,6 +228,12 @@ final class StoreForJobs implements ObjectLocations {
   }
 
   @Override
+  public boolean isAwaited(String name) {
+    PeerRecord peer = catalogue.peers.named(name);
+    return peer != null && members.isAwaited(peer);
+  }
+
+  @Override
   public boolean reconciled(Session peer) {
     Member member = members.named(peer.name());
     return member != null && member.reconciled && member.session.equals(peer);

@@ -79,6 +79,7 @@ public final class StoreLeader implements SessionManager.Listener {
     recorder = new Recorder(loop, log);
     members = new Members(loop, sessionManager);
     var locator = new Locator(loop, catalogue.objects, members);
+    members.expect(catalogue.peers.all().stream().filter(PeerRecord::present));
     var depots = new Depots(loop, members, peer -> spared(peer.session));
     placer = new Placer(loop, catalogue, members, depots);
     demands = new Demands(catalogue);

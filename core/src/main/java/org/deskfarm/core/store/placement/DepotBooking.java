@@ -1,20 +1,27 @@
 package org.deskfarm.core.store.placement;
 
+import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.transfer.Shelves;
 import org.deskfarm.format.topology.Floors;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Depot;
 import org.deskfarm.format.wire.DepotList;
+import org.deskfarm.format.wire.FloorRoles;
 import org.deskfarm.format.wire.StoreOrder;
 import org.jspecify.annotations.Nullable;
 
@@ -39,22 +46,41 @@ public final class DepotBooking {
   /** A floor that has too few depots is looked at again after this many milliseconds for each. */
   private static final double REVIEW_MILLIS_PER_PEER = 0.5;
 
-  /**
-   * PCs that are too few for a third of the copies may take this much each, for their switches'
-   * sake.
-   */
-  private static final double OVERLOAD_BYTES = 1e9;
+  /** A writer is told of no more room than this, so that most lists never change for it. */
+  private static final long AMPLE_BYTES = 1L << 32;
+
+  /** A writer may hold maps for this long after its last order. */
+  private static final long WRITING_MILLIS = 30_000;
 
   /** One floor's depots. The first two are a pair, and so on. */
   private static final class Floor {
-    final List<Member> depots = new ArrayList<>();
-    int writers;
+    final String name;
+    final List<PeerRecord> depots = new ArrayList<>();
+
+    /** By place, as of the last review. Empty for a depot that can take no run just now. */
+    List<Optional<Entry>> entries = List.of();
+
+    /** A writer's turn is its place here, under any leader. */
+    final List<String> writers = new ArrayList<>();
+
+    final Map<String, Integer> turns = new HashMap<>();
+    List<PeerRecord> loggedDepots = List.of();
+    int loggedWriters;
+    int version;
     int wanted;
     long bytesEach;
     long reviewAt = Long.MIN_VALUE;
 
-    /** Its writers are told of no switches, or a few PCs would take a copy of every run. */
-    boolean asOneSwitch;
+    Floor(String name) {
+      this.name = name;
+    }
+
+    int turn(String writer) {
+      if (turns.putIfAbsent(writer, writers.size()) == null) {
+        writers.add(writer);
+      }
+      return requireNonNull(turns.get(writer));
+    }
 
     int pairs() {
       return Math.ceilDiv(depots.size(), 2);
@@ -62,19 +88,25 @@ public final class DepotBooking {
   }
 
   /** {@code room} is rounded down to a power of two, so that it seldom changes. */
-  private record Entry(Member member, int pair, long room) {}
+  private record Entry(PeerRecord peer, Contact contact, int pair, long room, boolean isShort) {}
 
   /** What one writer has for one floor. */
   private static final class Deal {
+    final Member writer;
+    final Floor floor;
     final int turn;
-    List<Member> paired = List.of();
+    List<PeerRecord> paired = List.of();
     List<Member> extras = List.of();
     boolean large;
-    boolean asOneSwitch;
     List<Entry> sent = List.of();
+    int suitableExtras;
+    int version = -1;
+    long orderedAt;
 
-    Deal(int turn) {
-      this.turn = turn;
+    Deal(Member writer, Floor floor) {
+      this.writer = writer;
+      this.floor = floor;
+      turn = floor.turn(writer.name());
     }
   }
 
@@ -83,9 +115,12 @@ public final class DepotBooking {
   private final Members members;
   private final Depots all;
   private final Placer placer;
-  private final Map<String, Floor> floors = new HashMap<>();
-  private final Map<Session, Map<String, Deal>> deals = new HashMap<>();
+  private final Map<String, Floor> floors = new LinkedHashMap<>();
+  private final Map<Session, Map<String, Deal>> deals = new LinkedHashMap<>();
   private final Object2LongOpenHashMap<String> booked = new Object2LongOpenHashMap<>();
+
+  private double bytes;
+  private int bands;
 
   DepotBooking(long job, Loop loop, Members members, Depots all, Placer placer) {
     this.job = job;
@@ -93,6 +128,44 @@ public final class DepotBooking {
     this.members = members;
     this.all = all;
     this.placer = placer;
+  }
+
+  /** Goes on with what earlier leaders have logged. */
+  public void inherit(List<FloorRoles> logged) {
+    for (FloorRoles roles : logged) {
+      Floor floor = floors.computeIfAbsent(roles.getFloor(), Floor::new);
+      roles.getWritersList().forEach(floor::turn);
+      floor.loggedWriters = floor.writers.size();
+      roles.getDepotsList().stream()
+          .flatMap(depot -> Stream.ofNullable(placer.peers.named(depot.getPeer())))
+          .forEach(floor.depots::add);
+      floor.loggedDepots =
+          floor.depots.size() == roles.getPlaces() ? List.copyOf(floor.depots) : List.of();
+      floor.wanted = floor.depots.size();
+      floor.depots.forEach(depot -> book(depot, 1));
+    }
+  }
+
+  /** What the log lacks, which is then taken to have it. */
+  public List<FloorRoles> takeChanges() {
+    List<FloorRoles> changes = new ArrayList<>();
+    for (Floor floor : floors.values()) {
+      if (floor.depots.equals(floor.loggedDepots) && floor.loggedWriters == floor.writers.size()) {
+        continue;
+      }
+      var change = FloorRoles.newBuilder().setFloor(floor.name).setPlaces(floor.depots.size());
+      for (int place = 0; place < floor.depots.size(); place++) {
+        PeerRecord depot = floor.depots.get(place);
+        if (place >= floor.loggedDepots.size() || !depot.equals(floor.loggedDepots.get(place))) {
+          change.addDepotsBuilder().setPlace(place).setPeer(depot.name());
+        }
+      }
+      change.addAllWriters(floor.writers.subList(floor.loggedWriters, floor.writers.size()));
+      floor.loggedDepots = List.copyOf(floor.depots);
+      floor.loggedWriters = floor.writers.size();
+      changes.add(change.build());
+    }
+    return changes;
   }
 
   /**
@@ -106,43 +179,28 @@ public final class DepotBooking {
     if (writer == null) {
       return;
     }
-    Floor floor = floors.computeIfAbsent(floorName, _ -> new Floor());
-    double share =
-        (double) members.reconciledOn(floorName) / Math.max(1, members.reconciledCount());
-    // With p pairs, a pair stores bytes / p and a reader makes p connections. This is the least
-    // sum.
-    double pairs = share * Math.sqrt(bytes * bands / CONNECTION_BYTES);
-    review(floorName, floor, 2 * Math.max(PAIRS_PER_WRITER, (int) pairs), bytes * share);
+    this.bytes = bytes;
+    this.bands = bands;
+    Floor floor = floors.computeIfAbsent(floorName, Floor::new);
+    review(floor);
     Deal deal =
         deals
-            .computeIfAbsent(session, _ -> new HashMap<>())
-            .computeIfAbsent(floorName, _ -> new Deal(floor.writers++));
-    List<Entry> entries = pairsFor(writer, floor, deal.turn);
-    List<Member> paired = entries.stream().map(Entry::member).toList();
-    boolean large = bytes / Math.max(1, members.reconciledCount()) >= Shelves.LARGE_RUN_BYTES;
-    if (!paired.equals(deal.paired)
-        || (large && !deal.large)
-        || deal.sent.size() < COPIES
-        || 2 * deal.extras.stream().filter(extra -> !suits(extra, writer)).count()
-            > deal.extras.size()) {
-      deal.paired = paired;
-      deal.large = large;
-      deal.extras = extras(entries, writer, floorName, large);
+            .computeIfAbsent(session, _ -> new LinkedHashMap<>())
+            .computeIfAbsent(floorName, _ -> new Deal(writer, floor));
+    deal.orderedAt = loop.now();
+    update(deal);
+  }
+
+  /** Corrects the lists of writers that may still hold maps, but get no new orders. */
+  public void refresh() {
+    if (deals.isEmpty()) {
+      return;
     }
-    deal.extras.stream()
-        .filter(extra -> suits(extra, writer))
-        .forEach(extra -> entries.add(entry(extra, 0)));
-    if (entries.stream().filter(each -> !isShort(each)).count() > COPIES) {
-      entries.removeIf(this::isShort);
-    }
-    if (!entries.equals(deal.sent) || deal.asOneSwitch != floor.asOneSwitch) {
-      deal.sent = entries;
-      deal.asOneSwitch = floor.asOneSwitch;
-      var list = DepotList.newBuilder().setJob(job).setFloor(floorName);
-      list.setWriter(describe(entry(writer, 0), floor));
-      entries.forEach(each -> list.addDepots(describe(each, floor)));
-      session.order(StoreOrder.newBuilder().setDepots(list).build());
-    }
+    floors.values().forEach(this::review);
+    deals.values().stream()
+        .flatMap(byFloor -> byFloor.values().stream())
+        .filter(deal -> loop.now() - deal.orderedAt < WRITING_MILLIS)
+        .forEach(this::update);
   }
 
   public void left(Session writer) {
@@ -151,39 +209,88 @@ public final class DepotBooking {
 
   /** The job is over. */
   public void close() {
-    booked.forEach((peer, bytes) -> all.addBooked(peer, -bytes));
+    booked.forEach((peer, amount) -> all.addBooked(peer, -amount));
     booked.clear();
     all.closed(this);
   }
 
   /** Some may have left. */
-  List<Member> on(String floorName) {
+  List<PeerRecord> on(String floorName) {
     Floor floor = floors.get(floorName);
     return floor == null ? List.of() : floor.depots;
   }
 
-  private void review(String floorName, Floor floor, int wanted, double bytes) {
+  private void update(Deal deal) {
+    Member writer = deal.writer;
+    boolean large = bytes / Math.max(1, members.reconciledCount()) >= Shelves.LARGE_RUN_BYTES;
+    boolean stale =
+        deal.version != deal.floor.version || (large && !deal.large) || deal.sent.size() < COPIES;
+    int suitable = 0;
+    for (Member extra : deal.extras) {
+      suitable += suits(extra, writer) ? 1 : 0;
+    }
+    if (!stale && suitable == deal.suitableExtras) {
+      return;
+    }
+    deal.version = deal.floor.version;
+    List<Entry> entries = pairsFor(deal);
+    List<PeerRecord> paired = entries.stream().map(Entry::peer).toList();
+    if (!paired.equals(deal.paired)
+        || (large && !deal.large)
+        || deal.sent.size() < COPIES
+        || 2 * suitable < deal.extras.size()) {
+      deal.paired = paired;
+      deal.large = large;
+      deal.extras = extras(paired, writer, deal.floor.name, large);
+    }
+    deal.extras.stream()
+        .filter(extra -> suits(extra, writer))
+        .forEach(extra -> entries.add(entry(extra, 0)));
+    deal.suitableExtras = entries.size() - paired.size();
+    if (entries.stream().filter(each -> !each.isShort).count() > COPIES) {
+      entries.removeIf(Entry::isShort);
+    }
+    if (!entries.equals(deal.sent)) {
+      deal.sent = entries;
+      var list = DepotList.newBuilder().setJob(job).setFloor(deal.floor.name);
+      list.setWriter(describe(entry(writer, 0)));
+      entries.forEach(each -> list.addDepots(describe(each)));
+      writer.session.order(StoreOrder.newBuilder().setDepots(list).build());
+    }
+  }
+
+  private void review(Floor floor) {
+    int peers = members.reconciledOn(floor.name);
+    double share = (double) peers / Math.max(1, members.reconciledCount());
+    // With p pairs, a pair stores bytes / p and a reader makes p connections. This is the least
+    // sum.
+    int pairs = (int) (share * Math.sqrt(bytes * bands / CONNECTION_BYTES));
+    int wanted = 2 * Math.max(PAIRS_PER_WRITER, pairs);
     boolean grows = wanted > LEAST_GROWTH * floor.wanted;
     if (!grows && loop.now() < floor.reviewAt) {
       return;
     }
     floor.wanted = grows ? wanted : floor.wanted;
-    floor.reviewAt = loop.now() + (long) (members.reconciledOn(floorName) * REVIEW_MILLIS_PER_PEER);
-    floor.asOneSwitch = hasTooFewOffItsLargestSwitch(floorName, bytes);
-    List<Member> depots = floor.depots;
-    if (depots.size() >= floor.wanted && depots.stream().allMatch(Depots::takesRuns)) {
-      return;
+    floor.reviewAt = loop.now() + (long) (peers * REVIEW_MILLIS_PER_PEER);
+    int places = Math.min(floor.wanted, Math.max(1, all.candidates(floor.name).size()));
+    floor.bytesEach = 1 + (long) (2 * bytes * share / Math.max(places, floor.depots.size()));
+    if (floor.depots.size() < floor.wanted || !floor.depots.stream().allMatch(this::staysOn)) {
+      recruit(floor);
     }
-    floor.bytesEach =
-        1
-            + (long)
-                (2 * bytes / Math.min(floor.wanted, Math.max(1, all.candidates(floorName).size())));
-    var taken =
-        new Spread(depots.stream().filter(Depots::takesRuns).map(each -> each.peer).toList());
-    List<Member> recruits = recruits(floorName, floor, taken);
-    // A vacancy is filled in its place, so that only its own writers get new lists.
+    floor.depots.forEach(depot -> book(depot, floor.bytesEach));
+    List<Optional<Entry>> entries = new ArrayList<>();
+    floor.depots.forEach(depot -> entries.add(entry(depot, 1 + entries.size() / 2)));
+    floor.version += entries.equals(floor.entries) ? 0 : 1;
+    floor.entries = entries;
+  }
+
+  /** A vacancy is filled in its place, so that only its own writers get new lists. */
+  private void recruit(Floor floor) {
+    List<PeerRecord> depots = floor.depots;
+    var taken = new Spread(depots.stream().filter(this::staysOn).toList());
+    List<Member> recruits = recruits(floor, taken);
     for (int place = 0; place < floor.wanted && !recruits.isEmpty(); place++) {
-      if (place < depots.size() && Depots.takesRuns(depots.get(place))) {
+      if (place < depots.size() && staysOn(depots.get(place))) {
         continue;
       }
       Member recruit =
@@ -191,32 +298,37 @@ public final class DepotBooking {
       if (recruit == null) {
         break;
       } else if (place < depots.size()) {
-        depots.set(place, recruit);
+        depots.set(place, recruit.peer);
       } else {
-        depots.add(recruit);
+        depots.add(recruit.peer);
       }
       taken.add(recruit.peer);
-      booked.addTo(recruit.name(), floor.bytesEach);
-      all.addBooked(recruit.name(), floor.bytesEach);
     }
-    if (4 * depots.stream().filter(Depots::takesRuns).count() < 3L * depots.size()) {
+    if (4 * depots.stream().filter(this::staysOn).count() < 3L * depots.size()) {
       // Or some writers would have few left, and others all of theirs.
-      depots.removeIf(depot -> !Depots.takesRuns(depot));
+      depots.removeIf(depot -> !staysOn(depot));
     }
   }
 
-  private boolean hasTooFewOffItsLargestSwitch(String floorName, double bytes) {
-    List<Member> takers = all.candidates(floorName);
-    var spread = new Spread(takers.stream().map(each -> each.peer).toList());
-    int others =
-        takers.size()
-            - takers.stream().mapToInt(each -> spread.onSwitch(each.peer)).max().orElse(0);
-    return (COPIES + 1) * others < takers.size() && bytes > OVERLOAD_BYTES * others;
+  /** One that has yet to find a new leader is still taking runs. */
+  private boolean staysOn(PeerRecord depot) {
+    Member member = members.reconciled(depot);
+    return member == null
+        ? members.isAwaited(depot) && depot.takesCopies()
+        : Depots.takesRuns(member) && !all.isSpared(member);
+  }
+
+  private void book(PeerRecord depot, long amount) {
+    long more = amount - booked.getLong(depot.name());
+    if (more > 0) {
+      booked.addTo(depot.name(), more);
+      all.addBooked(depot.name(), more);
+    }
   }
 
   /** The best first: with room, and with least to do for other jobs. */
-  private List<Member> recruits(String floorName, Floor floor, Spread taken) {
-    List<Member> recruits = new ArrayList<>(all.candidates(floorName));
+  private List<Member> recruits(Floor floor, Spread taken) {
+    List<Member> recruits = new ArrayList<>(all.candidates(floor.name));
     recruits.removeIf(each -> !Depots.takesRuns(each) || taken.onMachine(each.peer) > 0);
     recruits.sort(
         Comparator.comparing((Member each) -> each.freeBytes() < 2 * floor.bytesEach)
@@ -228,7 +340,7 @@ public final class DepotBooking {
     return all.bookedBytes(member) - booked.getLong(member.name());
   }
 
-  private @Nullable Member take(List<Member> recruits, Spread taken, @Nullable Member partner) {
+  private @Nullable Member take(List<Member> recruits, Spread taken, @Nullable PeerRecord partner) {
     while (!recruits.isEmpty()) {
       long least = otherJobsBytes(recruits.getFirst());
       Member recruit =
@@ -236,7 +348,7 @@ public final class DepotBooking {
               .limit(RECRUITS_COMPARED)
               .min(
                   Comparator.comparing(
-                          (Member each) -> partner != null && shareASwitch(partner, each))
+                          (Member each) -> partner != null && shareASwitch(partner, each.peer))
                       .thenComparing(each -> otherJobsBytes(each) > least)
                       .thenComparingInt(each -> taken.onSwitch(each.peer)))
               .orElseThrow();
@@ -249,7 +361,9 @@ public final class DepotBooking {
   }
 
   /** Writers take turns, so each pair is as often the first of a list as any other, and so on. */
-  private List<Entry> pairsFor(Member writer, Floor floor, int turn) {
+  private List<Entry> pairsFor(Deal deal) {
+    Floor floor = deal.floor;
+    int turn = deal.turn;
     List<Entry> entries = new ArrayList<>();
     int pairs = floor.pairs();
     if (pairs == 0) {
@@ -262,8 +376,12 @@ public final class DepotBooking {
       for (int member = 0; member < 2; member++) {
         // The first of a pair passes the bytes on, so that is each of them in turn.
         int place = 2 * pair + (member + round + i) % 2;
-        if (place < floor.depots.size() && suits(floor.depots.get(place), writer)) {
-          entries.add(entry(floor.depots.get(place), 1 + pair));
+        if (place < floor.entries.size()) {
+          floor
+              .entries
+              .get(place)
+              .filter(each -> !shareAMachine(each.peer, deal.writer.peer))
+              .ifPresent(entries::add);
         }
       }
     }
@@ -274,25 +392,28 @@ public final class DepotBooking {
    * What the pairs may lack: neighbours for large runs, a peer on another switch, and successors
    * for when many fail at once. Only a tiny floor needs some on other floors.
    */
-  private List<Member> extras(List<Entry> pairs, Member writer, String floorName, boolean large) {
-    List<Member> listed = new ArrayList<>(pairs.stream().map(Entry::member).toList());
+  private List<Member> extras(
+      List<PeerRecord> pairs, Member writer, String floorName, boolean large) {
+    List<PeerRecord> listed = new ArrayList<>(pairs);
     Predicate<Member> eligible =
-        each -> suits(each, writer) && !listed.contains(each) && !each.onLeadersMachine;
+        each -> suits(each, writer) && !listed.contains(each.peer) && !each.onLeadersMachine;
     boolean atHome = writer.floor().equals(floorName);
     for (int i = 0; large && i < Math.min(COPIES, pairs.size()); i++) {
-      Member anchor = atHome ? writer : listed.get(i);
-      addLeastGiven(listed, members.sampleBeside(anchor.peer), eligible);
+      addLeastGiven(listed, members.sampleBeside(atHome ? writer.peer : listed.get(i)), eligible);
     }
-    if (listed.stream().allMatch(each -> shareASwitch(each, atHome ? writer : listed.getFirst()))) {
-      Member crowded = atHome || listed.isEmpty() ? writer : listed.getFirst();
+    PeerRecord first = atHome || listed.isEmpty() ? writer.peer : listed.getFirst();
+    // One for the run's third copy, and one in case that fails.
+    for (long off = listed.stream().filter(each -> !shareASwitch(each, first)).count();
+        off < 2;
+        off++) {
       addLeastGiven(
-          listed, members.sample(floorName), eligible.and(each -> !shareASwitch(each, crowded)));
+          listed, members.sample(floorName), eligible.and(each -> !shareASwitch(each.peer, first)));
     }
     for (int spares = 0; spares < SPARES; spares++) {
       addLeastGiven(listed, members.sample(floorName), eligible);
     }
     while (listed.size() < COPIES) {
-      var taken = new Spread(listed.stream().map(each -> each.peer).toList());
+      var taken = new Spread(listed);
       Member spare =
           placer.choose(
               0,
@@ -304,46 +425,61 @@ public final class DepotBooking {
         break;
       }
       placer.charge(spare, Member.Load.MAP_OUTPUT);
-      listed.add(spare);
+      listed.add(spare.peer);
     }
-    return listed.subList(pairs.size(), listed.size());
+    return members.reconciled(listed.subList(pairs.size(), listed.size()));
   }
 
-  private void addLeastGiven(List<Member> listed, List<Member> some, Predicate<Member> eligible) {
+  private void addLeastGiven(
+      List<PeerRecord> listed, List<Member> some, Predicate<Member> eligible) {
     some.stream()
         .filter(eligible)
         .min(Comparator.comparingDouble(each -> each.given(Member.Load.MAP_OUTPUT)))
         .ifPresent(
             extra -> {
               placer.charge(extra, Member.Load.MAP_OUTPUT);
-              listed.add(extra);
+              listed.add(extra.peer);
             });
   }
 
   private boolean suits(Member depot, Member writer) {
-    return Depots.takesRuns(depot)
-        && !depot.doubtful(loop.now())
-        && depot.peer.placeKeys().machine() != writer.peer.placeKeys().machine();
+    return isFit(depot) && !shareAMachine(depot.peer, writer.peer);
   }
 
-  /** More runs would make it give up parity. */
-  private boolean isShort(Entry entry) {
-    return placer.headroom.shortfall(entry.member) > 0;
+  private boolean isFit(Member depot) {
+    return Depots.takesRuns(depot) && !depot.doubtful(loop.now());
   }
 
-  private static boolean shareASwitch(Member one, Member other) {
-    return one.peer.placeKeys().networkSwitch() == other.peer.placeKeys().networkSwitch();
+  private static boolean shareAMachine(PeerRecord one, PeerRecord other) {
+    return one.placeKeys().machine() == other.placeKeys().machine();
   }
 
-  private static Entry entry(Member member, int pair) {
-    return new Entry(member, pair, Long.highestOneBit(member.freeBytes()));
+  private static boolean shareASwitch(PeerRecord one, PeerRecord other) {
+    return one.placeKeys().networkSwitch() == other.placeKeys().networkSwitch();
   }
 
-  private static Depot describe(Entry entry, Floor floor) {
+  private Optional<Entry> entry(PeerRecord depot, int pair) {
+    Member member = members.reconciled(depot);
+    if (member != null) {
+      return isFit(member) ? Optional.of(entry(member, pair)) : Optional.empty();
+    }
+    return staysOn(depot)
+        ? Optional.of(new Entry(depot, depot.info.getContact(), pair, AMPLE_BYTES, false))
+        : Optional.empty();
+  }
+
+  /** A depot is short if more runs would make it give up parity. */
+  private Entry entry(Member member, int pair) {
+    long room = Long.highestOneBit(Math.min(member.freeBytes(), AMPLE_BYTES));
+    return new Entry(
+        member.peer, member.contact(), pair, room, placer.headroom.shortfall(member) > 0);
+  }
+
+  private static Depot describe(Entry entry) {
     return Depot.newBuilder()
-        .setContact(entry.member.contact())
-        .setMachine(entry.member.peer.placeKeys().machine())
-        .setNetworkSwitch(floor.asOneSwitch ? 0 : entry.member.peer.placeKeys().networkSwitch())
+        .setContact(entry.contact)
+        .setMachine(entry.peer.placeKeys().machine())
+        .setNetworkSwitch(entry.peer.placeKeys().networkSwitch())
         .setPair(entry.pair)
         .setRoom(entry.room)
         .build();

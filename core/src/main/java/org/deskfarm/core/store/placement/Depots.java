@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.state.Peers;
 
 /**
@@ -63,17 +64,17 @@ public final class Depots {
 
   /** A few of the floor's depots, so that a run which is copied again is sure to find one. */
   public List<Member> some(String floor) {
-    List<Member> most =
+    List<PeerRecord> most =
         bookings.stream()
             .map(booking -> booking.on(floor))
             .max(Comparator.comparingInt(List::size))
             .orElse(List.of());
-    return most.size() <= NOMINEES
-        ? most.stream().filter(member -> member.reconciled).toList()
-        : Stream.generate(() -> most.get(loop.random().nextInt(most.size())))
-            .limit(NOMINEES)
-            .filter(member -> member.reconciled)
-            .toList();
+    return members.reconciled(
+        most.size() <= NOMINEES
+            ? most
+            : Stream.generate(() -> most.get(loop.random().nextInt(most.size())))
+                .limit(NOMINEES)
+                .toList());
   }
 
   /** Whether the peer is a depot of a running job, or has been one. */

@@ -55,6 +55,7 @@ public final class Members {
   private final List<@Nullable Session> sessions = new ArrayList<>();
   private final BitSet here = new BitSet();
   private final BitSet counting = new BitSet();
+  private final BitSet expected = new BitSet();
   private final BitSet quiet = new BitSet();
   private final LongArrayList graceUntil = new LongArrayList();
 
@@ -171,6 +172,16 @@ public final class Members {
   /** Whether the peer doesn't count yet, but may only be slow to find this leader. */
   public boolean mayBeArriving(PeerRecord peer) {
     return !counts(peer) && (here(peer) || !sessionManager.settled());
+  }
+
+  /** These were present as the last leader fell. */
+  public void expect(Stream<PeerRecord> peers) {
+    peers.forEach(peer -> expected.set(peer.number));
+  }
+
+  /** The same, unless it left under an earlier leader, or has been here and left again. */
+  public boolean isAwaited(PeerRecord peer) {
+    return mayBeArriving(peer) && (here(peer) || expected.get(peer.number));
   }
 
   /** Whether there is no reason to think that more copies are about to count. */
@@ -300,6 +311,7 @@ public final class Members {
   }
 
   public void remove(Member member) {
+    expected.clear(member.peer.number);
     byName.remove(member.name());
     byNumber.set(member.peer.number, null);
     sessions.set(member.peer.number, null);

@@ -56,7 +56,7 @@ public final class Placer {
   private static final int MOST_LEAD = 100;
 
   private final Loop loop;
-  private final Peers peers;
+  final Peers peers;
   private final Members members;
   private final Yardsticks yardsticks;
   public final Depots depots;

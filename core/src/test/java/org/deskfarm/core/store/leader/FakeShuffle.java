@@ -65,12 +65,19 @@ public final class FakeShuffle {
     return store(office.peers.get(writer), size);
   }
 
+  /** The same, for a map that it has held for a while. */
+  public List<FakePeer> writeUnderLease(int writer, long size) {
+    supply(List.of());
+    return store(office.peers.get(writer), size);
+  }
+
   private void supply(List<FakePeer> peers) {
     int seen = office.orders.size();
     for (FakePeer peer : peers) {
       Session session = requireNonNull(office.term.sessionManager.session(peer.name));
       booking.supply(session, floor, bytes, office.floors.size());
     }
+    booking.refresh();
     office.run(20);
     for (FakeOffice.Given given : office.orders.subList(seen, office.orders.size())) {
       if (given.order().hasDepots()) {

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.core.store.leader.FakeShuffle;
+import org.deskfarm.format.wire.FloorRoles;
 import org.deskfarm.format.wire.Place;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,6 +160,36 @@ class DepotsTest {
     office.run(4_000);
 
     assertThat(depots(new FakeShuffle(office, 1, 1e9).writeInTurns(100, 5, RUN))).isEqualTo(before);
+  }
+
+  @Test
+  void eachWriterKeepsItsDepotsUnderALeaderThatTheyHaveYetToFind() {
+    FakeOffice shared = oneFloor(320, 4);
+    var first = new FakeShuffle(shared, 1, 100e9);
+    List<List<FakePeer>> before = first.writeInTurns(320, 1, RUN);
+    List<FloorRoles> logged = first.booking.takeChanges();
+    List<Integer> early = IntStream.range(0, 40).map(each -> 319 - 8 * each).boxed().toList();
+    shared.peers.forEach(peer -> peer.up = early.contains(shared.peers.indexOf(peer)));
+    shared.failOver();
+    shared.run(100);
+
+    var next = new FakeShuffle(shared, 1, 100e9);
+    next.booking.inherit(logged);
+
+    assertThat(early)
+        .allSatisfy(writer -> assertThat(next.write(writer, RUN)).isEqualTo(before.get(writer)));
+    assertThat(next.booking.takeChanges()).isEmpty();
+  }
+
+  @Test
+  void aWriterThatGetsNoMoreOrdersIsToldOfADepotThatIsBeingDrained() {
+    var shuffle = new FakeShuffle(office, 1, 1e9);
+    FakePeer drained = shuffle.write(0, RUN).get(1);
+    drained.info = drained.info.toBuilder().setDraining(true).build();
+    drained.join();
+    office.run(1_000);
+
+    assertThat(shuffle.writeUnderLease(0, RUN)).hasSize(3).doesNotContain(drained);
   }
 
   @Test

@@ -1,8 +1,14 @@
 package org.deskfarm.lab.sim.trial;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.deskfarm.format.wire.Stage;
 
 /** Writers need no leader to store their runs. */
@@ -30,5 +36,50 @@ class ShelvesTest {
     alarms.forEach(Runnable::run);
     crashed.start();
     scene.awaitCommit(job);
+  }
+
+  @EverySeed
+  void depotsAndHomesOutliveALeaderWhateverTheOrderInWhichPeersGreetTheNext(long seed) {
+    var scene = new Scene(seed, new Office.Plan(40, 1, 1, 0), 120);
+    var turns = new SplittableRandom(seed);
+    Map<String, Set<String>> depots = new TreeMap<>();
+    Map<String, Set<Integer>> ranges = new TreeMap<>();
+    scene.office.network.transit(
+        (_, to, message) -> {
+          message.getOrders().getStoreList().stream()
+              .flatMap(order -> order.getDepots().getDepotsList().stream())
+              .filter(depot -> depot.getPair() != 0)
+              .forEach(depot -> add(depots, to.name(), depot.getContact().getName()));
+          message.getOrders().getJobsList().stream()
+              .flatMap(order -> order.getGather().getRangesList().stream())
+              .forEach(range -> add(ranges, to.name(), range));
+          return message.hasHello() ? turns.nextLong(900_000) : 250;
+        });
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 10_000, 30).setMaps(120));
+    scene.awaitWinners(job, false, 20);
+    scene.office.runFor(2_000);
+    Pc leader = scene.office.leader();
+    Set<String> oldDepots = depots.values().stream().flatMap(Set::stream).collect(toSet());
+    Map<String, Set<Integer>> oldRanges = new TreeMap<>(ranges);
+    Set<Integer> orphaned = oldRanges.getOrDefault(leader.name(), Set.of());
+    depots.clear();
+    ranges.clear();
+
+    leader.crash();
+    scene.office.runFor(12_000);
+
+    assertThat(depots.values().stream().flatMap(Set::stream).distinct())
+        .isNotEmpty()
+        .filteredOn(depot -> !oldDepots.contains(depot))
+        .hasSizeLessThanOrEqualTo(oldDepots.contains(leader.name()) ? 1 : 0);
+    ranges.values().forEach(each -> each.removeAll(orphaned));
+    ranges.values().removeIf(Set::isEmpty);
+    oldRanges.remove(leader.name());
+    assertThat(ranges).hasSizeGreaterThan(20).isEqualTo(oldRanges);
+    scene.awaitCommit(job);
+  }
+
+  private static <T> void add(Map<String, Set<T>> sets, String peer, T element) {
+    sets.computeIfAbsent(peer, _ -> new TreeSet<>()).add(element);
   }
 }
