@@ -143,6 +143,10 @@ final class ReducerAssignment implements Homes {
   @Override
   public void review(Outlook outlook) {
     recount(outlook.mapsPending());
+    if (!outlook.mapsPending()) {
+      // Or each of many short reigns would wait for them afresh.
+      inherited.keySet().forEach(context.store::awaited);
+    }
     if (bands.influx.filling() && outlook.farFromItsEnd()) {
       shareWithNewcomers(outlook.onDuty());
     }
