@@ -18,6 +18,9 @@ public final class FakeLoop implements Loop {
   private long scheduled;
   public long wallClockError;
 
+  /** How long an action waits, unless it goes first. */
+  public long backlogMillis;
+
   /** Once it is set, the loop outlives faults as a real one does, and lists them here. */
   public @Nullable List<Throwable> survived;
 
@@ -61,6 +64,11 @@ public final class FakeLoop implements Loop {
 
   @Override
   public void execute(Runnable action) {
+    after(backlogMillis, action);
+  }
+
+  @Override
+  public void executeFirst(Runnable action) {
     after(0, action);
   }
 

@@ -46,7 +46,17 @@ public final class Barrier {
    */
   public void decide(Runnable decision) {
     (deciding ? asked : decisions).add(decision);
-    loop.execute(this::advance);
+    advanceSoon();
+  }
+
+  /** Whether any decision waits for the log to drain, or is being taken. */
+  public boolean busy() {
+    return deciding || waiting();
+  }
+
+  /** Decisions go one after another, so none may also wait for the loop's backlog. */
+  private void advanceSoon() {
+    loop.executeFirst(this::advance);
   }
 
   private boolean waiting() {
@@ -59,7 +69,7 @@ public final class Barrier {
         record,
         reply -> {
           if (--unapplied == 0 && waiting()) {
-            loop.execute(this::advance);
+            advanceSoon();
           }
           applied.accept(reply);
         });

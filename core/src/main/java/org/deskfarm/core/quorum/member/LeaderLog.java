@@ -78,6 +78,7 @@ final class LeaderLog implements Replica.Log {
   @Override
   public void decide(Runnable decision) {
     barrier.decide(() -> runUnlessOver(decision));
+    loop.executeFirst(this::propose);
   }
 
   @Override
@@ -116,7 +117,9 @@ final class LeaderLog implements Replica.Log {
     if (switching) {
       return;
     }
-    if (unproposed.isEmpty()) {
+    if (unproposed.isEmpty() && barrier.busy()) {
+      loop.executeFirst(this::propose);
+    } else if (unproposed.isEmpty()) {
       loop.execute(this::propose);
     }
     unproposed.add(

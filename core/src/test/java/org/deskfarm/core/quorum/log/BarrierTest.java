@@ -54,6 +54,18 @@ class BarrierTest {
   }
 
   @Test
+  void decisionsWaitForEachOthersCommitsButNotForTheLoopsBacklog() {
+    var loop = new FakeLoop(1);
+    loop.backlogMillis = 300;
+    Barrier barrier = barrier(loop);
+    for (int submit = 0; submit < 10; submit++) {
+      barrier.decide(() -> barrier.append(record("decided", applied.size()), _ -> {}));
+    }
+    loop.run(10 * COMMIT_MILLIS);
+    assertThat(applied).hasSize(10);
+  }
+
+  @Test
   void nothingComesBetweenADecisionAndItsSequel() {
     var loop = new FakeLoop(1);
     Barrier barrier = barrier(loop);
