@@ -10,10 +10,11 @@ choose_compiler() {
     if [[ $1 == *=* || $# == 1 ]]; then shift; else shift 2; fi
   done
   case ${1:-} in
-    # DESKFARM_PEER_COMPILERS=both halves the CPU time of a busy leader. It is off since it costs other
-    # peers a quarter more in their first jobs, and nobody knows at the start who will lead. Set it
-    # where only a few PCs of thousands may hold a seat. See journal/leases.md.
-    peer) [[ ${DESKFARM_PEER_COMPILERS:-} == both ]] || compiler_options=(-XX:TieredStopAtLevel=1) ;;
+    # A few peers have both compilers, for when they lead. `peer join` chooses which.
+    peer)
+      grep -qsx 'compilers *= *both' "${4:-/var/lib/deskfarm}/peer.properties" ||
+        compiler_options=(-XX:TieredStopAtLevel=1)
+      ;;
     # It runs all day beside an analyst's own programs, and garbage would fill any heap.
     gateway) compiler_options+=(-Xmx640m -Xms48m -Xmn32m -XX:MaxHeapFreeRatio=40 -XX:-ShrinkHeapInSteps) ;;
     # A night at full size wanders over gigabytes, and spends its time on misses and collections.

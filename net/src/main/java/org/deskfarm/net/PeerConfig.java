@@ -74,7 +74,8 @@ public record PeerConfig(
           "seat_key_command",
           "serve_while_busy",
           "memory_allowance_bytes",
-          "confine_jobs");
+          "confine_jobs",
+          "compilers");
 
   public String name() {
     return contact.getName();

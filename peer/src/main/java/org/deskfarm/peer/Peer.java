@@ -305,6 +305,7 @@ public final class Peer implements Closeable {
         .setTaskMemoryBytes(allowed.memoryBytes())
         .setMemoryBytes(Runtime.getRuntime().maxMemory())
         .setMayHoldSeat(config.mayHoldSeat())
+        .setOptimised(Compilers.optimising())
         .setNetworkCard(WakeOnLan.cardOf(config))
         .setHasWakeCommand(alarm.hasCommand())
         .setStoresNothing(config.diskAllowanceBytes() == 0)

@@ -20,6 +20,7 @@ import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Subnet;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Settings;
+import org.deskfarm.peer.Compilers;
 import org.deskfarm.peer.Confinement;
 import org.deskfarm.peer.release.ReleaseNote;
 import org.deskfarm.peer.seat.SeatKeys;
@@ -38,6 +39,7 @@ final class PeerOptions {
   private static final List<String> SET_BY_HAND =
       List.of(
           "machine",
+          Compilers.SETTING,
           "disk_reserve_bytes",
           "port_bits_per_second",
           "trunk_bits_per_second",
@@ -189,6 +191,7 @@ final class PeerOptions {
     }
     others.put("owner", noOwner ? "none" : "desktop");
     others.put("confine_jobs", "" + confined);
+    others.putIfAbsent(Compilers.SETTING, Compilers.settingFor(name(), mayHoldSeat, founder));
     new PeerConfig(
             contact(),
             listenHost,

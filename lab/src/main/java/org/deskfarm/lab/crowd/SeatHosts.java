@@ -126,7 +126,8 @@ final class SeatHosts implements AutoCloseable {
             contacts,
             false)
         .write(root.resolve(name));
-    Files.writeString(root.resolve(name).resolve(PeerConfig.FILE), "owner=none\n", APPEND);
+    Files.writeString(
+        root.resolve(name).resolve(PeerConfig.FILE), "owner=none\ncompilers=both\n", APPEND);
   }
 
   void start(String name) throws IOException {

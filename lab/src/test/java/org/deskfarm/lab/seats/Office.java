@@ -48,6 +48,9 @@ final class Office {
   /** How many peers the leader says that there are. */
   int claimedSize;
 
+  /** So many more may hold a seat, but never come. */
+  int absentDesktops;
+
   private final Map<List<Long>, Long> digests = new HashMap<>();
   private final List<String> violations = new ArrayList<>();
   private final Set<List<Long>> terms = new HashSet<>();

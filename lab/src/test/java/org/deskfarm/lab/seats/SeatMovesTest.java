@@ -15,6 +15,7 @@ import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The seats stay safe, and spread, while they move. */
@@ -62,6 +63,24 @@ class SeatMovesTest {
     moved.start();
 
     assertThat(client.await(false, 60_000)).as("an answer from the majority").isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"299, false", "300, true"})
+  void aLargeOfficeMovesItsFollowersSeatsToOptimisedPcs(int eligible, boolean moved) {
+    var office = new Office(1, 48);
+    List<Pc> members = office.members();
+    office.pcs.stream()
+        .filter(pc -> !members.contains(pc) && Integer.parseInt(pc.name()) % 2 == 0)
+        .forEach(pc -> pc.info = pc.info.toBuilder().setOptimised(true).build());
+    office.absentDesktops = eligible - office.size();
+    Client client = office.client().keepBusy(200);
+    long start = office.timeline.millis();
+    office.timeline.runFor(90_000);
+
+    assertThat(office.followers()).allMatch(pc -> pc.info.getOptimised() == moved);
+    assertThat(office.followers()).hasSize(8);
+    assertThat(Trials.longestGap(client, start, office.timeline.millis())).isLessThan(500);
   }
 
   private static void loseTheThirdDuringAMove(Consumer<Pc> stop) {

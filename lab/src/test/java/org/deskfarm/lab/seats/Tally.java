@@ -205,7 +205,7 @@ final class Tally implements Replica {
 
       @Override
       public int eligible() {
-        return office.desktops().size() - office.revoked.size();
+        return office.desktops().size() + office.absentDesktops - office.revoked.size();
       }
 
       @Override

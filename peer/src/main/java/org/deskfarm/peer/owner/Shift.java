@@ -12,6 +12,7 @@ import java.util.List;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessTree;
+import org.deskfarm.peer.Compilers;
 import org.deskfarm.peer.Peer;
 import org.deskfarm.peer.PeerMain;
 import org.deskfarm.peer.owner.Lookout.Duty;
@@ -54,6 +55,7 @@ public final class Shift {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    command.add(Compilers.option(folder));
     String cache = System.getProperty(CACHE_PROPERTY);
     if (cache != null) {
       command.add("-XX:AOTCache=" + cache);

@@ -344,8 +344,12 @@ final class MembershipManager {
       consensus.remind();
       readdress();
       heedQuarantine();
-      evening = leadership != null && eveningSteps > 0 && newPlan(leadership).placesAreUneven();
+      evening = leadership != null && eveningSteps > 0 && wantsEvening(newPlan(leadership));
     }
+  }
+
+  private static boolean wantsEvening(SeatPlan plan) {
+    return plan.placesAreUneven() || plan.hasSlowSeat();
   }
 
   /** A member that has been set aside doesn't wait for the next tidying. */

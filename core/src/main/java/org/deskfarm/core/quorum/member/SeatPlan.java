@@ -35,6 +35,12 @@ final class SeatPlan {
   /** A PC that computes wrongly is a worse choice than any that doesn't. */
   private static final int QUARANTINE_CROWDING = 100_000;
 
+  /** With fewer peers, any leader keeps up, and too few might have the optimising compiler. */
+  private static final int LARGE_OFFICE = 300;
+
+  /** More than the switches that a seat could share, and less than a floor. */
+  private static final int UNOPTIMISED_CROWDING = 5;
+
   private final Member leader;
   private final List<Member> voters;
   private final List<Member> standbys;
@@ -42,6 +48,7 @@ final class SeatPlan {
   private final Set<String> memberNames;
   private final int wanted;
   private final int wantedMembers;
+  private final boolean large;
   private final Predicate<String> unwilling;
   private final Predicate<String> revoked;
   private final Supplier<List<PeerInfo>> source;
@@ -67,6 +74,7 @@ final class SeatPlan {
     wanted = votersFor(eligiblePeers);
     wantedMembers = wanted + standbysFor(eligiblePeers);
     source = candidates;
+    large = eligiblePeers >= LARGE_OFFICE;
   }
 
   /** The more peers a leader serves, the longer a newcomer loads (journal/slow-standbys.md). */
@@ -232,6 +240,17 @@ final class SeatPlan {
                     && seats.getOrDefault(placeOf(peer), 0L) + 2 <= most);
   }
 
+  /** Whether a follower would lead slowly, though a PC that wouldn't could have its seat. */
+  boolean hasSlowSeat() {
+    return voters.stream().anyMatch(voter -> !voter.equals(leader) && slow(voter.getName()))
+        && outsiders().anyMatch(name -> !slow(name) && !quarantined(name));
+  }
+
+  private boolean slow(String name) {
+    PeerInfo peer = candidates().get(name);
+    return large && peer != null && !peer.getOptimised();
+  }
+
   /** Whether the leader has been set aside for computing wrongly, and a sound voter could lead. */
   boolean leaderShouldYield() {
     return quarantined(leader)
@@ -265,7 +284,8 @@ final class SeatPlan {
     return FailureDomains.shortlist(
             candidates().entrySet().stream()
                 .filter(peer -> !isMember(peer.getKey()) && wanted.test(peer.getKey()))
-                .map(Map.Entry::getValue))
+                .map(Map.Entry::getValue)
+                .sorted(Comparator.comparing(peer -> large && !peer.getOptimised())))
         .stream()
         .map(peer -> peer.getContact().getName())
         .filter(this::mayVote);
@@ -295,6 +315,7 @@ final class SeatPlan {
   private int crowding(String name, List<Member> members) {
     PeerInfo peer = candidates().get(name);
     int crowding = quarantined(name) ? QUARANTINE_CROWDING : 0;
+    crowding += slow(name) ? UNOPTIMISED_CROWDING : 0;
     for (Member member : members) {
       PeerInfo other = candidates().get(member.getName());
       if (peer != null && other != null && !member.getName().equals(name)) {
