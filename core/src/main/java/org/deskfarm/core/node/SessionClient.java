@@ -8,7 +8,6 @@ import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.TaskMemory;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.quorum.client.Directory;
-import org.deskfarm.core.quorum.client.Heirs;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Dial;
 import org.deskfarm.format.wire.Dismissal;
@@ -39,7 +38,7 @@ public final class SessionClient implements Network.Receiver {
   private final Loop loop;
   private final Network network;
   private final Directory directory;
-  private final Heirs heirs;
+  private final DiskAgreement diskAgreement = new DiskAgreement();
   private final Storage storage;
   private final TaskSlots taskSlots;
   private final long boot;
@@ -72,7 +71,7 @@ public final class SessionClient implements Network.Receiver {
     this.loop = loop;
     this.network = network;
     this.directory = directory;
-    heirs = new Heirs(loop, directory);
+
     this.self = self;
     this.storage = storage;
     taskSlots =
@@ -115,6 +114,7 @@ public final class SessionClient implements Network.Receiver {
 
   /** Without a session the event is dropped: the next one reconciles the disk anyway. */
   public void tell(StoreEvent event) {
+    diskAgreement.told(event, nextReport);
     if (link != null) {
       report.addStore(event);
       flushSoon();
@@ -176,6 +176,7 @@ public final class SessionClient implements Network.Receiver {
       }
       heardAt = loop.now();
       beatSpacingMillis = orders.getBeatSpacingMillis();
+      diskAgreement.heard(orders, heardAt);
       if (orders.hasPolicy()) {
         policyVersion = orders.getPolicy().getVersion();
         policyListener.hear(orders.getPolicy(), orders.getNumber() == 0);
@@ -248,8 +249,7 @@ public final class SessionClient implements Network.Receiver {
         // It neither ended the session nor closed the connection, so it is probably asleep.
         storage.avoid(link.remote().name());
       }
-      long turn =
-          heirs.hasCalled(leader) && !same ? 0 : Timing.turnMillis(directory.size(), loop.random());
+      long turn = directory.heirs.turnMillis(leader, same);
       openAt = loop.now() + turn;
       close();
       loop.after(turn, this::openIfClosed);
@@ -265,7 +265,7 @@ public final class SessionClient implements Network.Receiver {
   private void tick() {
     long now = loop.now();
     storage.officeHas(directory.size());
-    heirs.tick();
+    directory.heirs.tick();
     taskSlots.meter.tick();
     if (taskSlots.busy()) {
       storage.tasksAreRunning();
@@ -320,6 +320,7 @@ public final class SessionClient implements Network.Receiver {
             .setPolicyVersion(policyVersion)
             .setSeen(directory.seen())
             .setReport(takeReport());
+    diskAgreement.addTo(hello, loop.now());
     link = network.to(leader);
     link.send(Message.newBuilder().setHello(hello).build());
   }

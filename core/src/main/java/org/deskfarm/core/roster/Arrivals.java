@@ -13,7 +13,8 @@ import org.deskfarm.format.wire.Departure;
 
 /**
  * Whether the peers have found a new leader yet. That is certain once all are back that the log has
- * as present. If any of them has left meanwhile, it is a matter of time.
+ * as present. If any of them has left meanwhile, it is taken to be so once most have come, and no
+ * more are coming. Only a leader that few have found waits for as long as all their turns take.
  */
 final class Arrivals {
   /** Long enough for every running peer to find a new leader. */
@@ -25,6 +26,10 @@ final class Arrivals {
   private static final long LULL_MILLIS_PER_PEER = 20;
   private static final long LONGEST_LULL_MILLIS = 2_000;
   private static final long THINNING_MILLIS = 400;
+
+  /** Longer than a pause of the leader's own, in which its callers wait unseen. */
+  private static final long ENDED_MILLIS = 1_000;
+
   private static final long LONGEST_ARRIVAL_MILLIS = 30_000;
   private static final double ALMOST_ALL = 0.8;
 
@@ -38,6 +43,7 @@ final class Arrivals {
   /** How many the log had as present, or 0 if that says little of who is on its way. */
   private int expected;
 
+  private int came;
   private int arrived;
   private long steppedAt;
   private long arrivingUntil = Long.MIN_VALUE;
@@ -86,17 +92,13 @@ final class Arrivals {
 
   /**
    * Comes before {@link #joined}. Those that return from an absence are not of the crowd, and in a
-   * storm they would keep it arriving for good.
+   * storm they would keep it arriving for good. Returns whether the peer was awaited.
    */
-  void calls(String peer) {
-    arrived += expected > 0 && !awaited.contains(peer) ? 1 : 0;
-  }
-
-  /** Whether those that are absent now have probably left, though it is too soon to be sure. */
-  boolean thinning() {
-    long now = loop.now();
-    return now - openedAt >= Math.max(SETTLING_MILLIS, turnsMillis())
-        && now - steppedAt >= THINNING_MILLIS;
+  boolean calls(String peer) {
+    boolean ofCrowd = awaited.contains(peer);
+    came += ofCrowd ? 1 : 0;
+    arrived += expected > 0 && !ofCrowd ? 1 : 0;
+    return ofCrowd;
   }
 
   /** The peer's copies count again, or it has been seen to leave. */
@@ -129,7 +131,7 @@ final class Arrivals {
 
   /** Whether the peers are still taking their turns to call. */
   boolean crowdArriving(int present) {
-    return !allAreBack()
+    return !allThatWillAreBack()
         && (loop.now() - openedAt < turnsMillis()
             || (loop.now() < arrivingUntil
                 && present < ALMOST_ALL * (expected > 0 ? expected : size())));
@@ -140,17 +142,25 @@ final class Arrivals {
    * here only has some work done twice.
    */
   boolean rushing(int present) {
-    return crowdArriving(present) && loop.now() - Math.max(steppedAt, openedAt) < THINNING_MILLIS;
+    long now = loop.now();
+    return crowdArriving(present)
+        && (now - Math.max(steppedAt, openedAt) < THINNING_MILLIS
+            || (2 * came < expected && now - openedAt < SETTLING_MILLIS));
   }
 
   /** Whether a peer that is absent now has really left. */
   boolean over(int present) {
-    return allAreBack()
+    return allThatWillAreBack()
         || (loop.now() - openedAt >= SETTLING_MILLIS + turnsMillis() && !crowdArriving(present));
   }
 
-  private boolean allAreBack() {
-    return expected > 0 && awaited.isEmpty();
+  private boolean allThatWillAreBack() {
+    long now = loop.now();
+    return expected > 0
+        && (awaited.isEmpty()
+            || (2 * came > expected
+                && now - openedAt >= SETTLING_MILLIS
+                && now - steppedAt >= ENDED_MILLIS));
   }
 
   private long turnsMillis() {

@@ -39,6 +39,7 @@ public final class Session {
   long nextSilentCallAt;
   long calledSilentAt = Long.MIN_VALUE / 2;
   DiskState disk;
+  boolean diskTrusted;
   Departure departure = Departure.NOT_KNOWN;
   final Complaints.Standing complaints = new Complaints.Standing();
   final List<String> silentPeers = new ArrayList<>();
@@ -56,6 +57,8 @@ public final class Session {
   private final List<JobOrder> jobOrders = new ArrayList<>();
   private final List<Dial> dials = new ArrayList<>();
   private final List<WakeCall> wakes = new ArrayList<>();
+  private boolean diskAgreed;
+  private long loggedReports;
   private long nextOrders;
   private long policyVersion;
   private @Nullable Seating toldSeating;
@@ -100,6 +103,21 @@ public final class Session {
   /** As {@link Link#expiryMillis}. */
   public long expiryMillis() {
     return link.expiryMillis();
+  }
+
+  /** Whether the last leader's check of its disk still holds, so that its copies count at once. */
+  public boolean diskTrusted() {
+    return diskTrusted;
+  }
+
+  /** The catalogue matches its disk. The peer hears with its next orders, for the next leader. */
+  public void diskAgreed() {
+    diskAgreed = true;
+  }
+
+  /** The log has all that it has reported of copies. */
+  public void reportsLogged() {
+    loggedReports = nextReport;
   }
 
   /** When it last had an attempt. */
@@ -198,6 +216,8 @@ public final class Session {
             .setNumber(nextOrders++)
             .setSeen(position)
             .setBeatSpacingMillis(toldSpacingMillis)
+            .setDiskAgreed(diskAgreed)
+            .setLoggedReports(loggedReports)
             .addAllDials(dials)
             .addAllWakes(wakes)
             .addAllStore(storeOrders)
@@ -222,6 +242,7 @@ public final class Session {
     silentPeers.clear();
     dials.clear();
     wakes.clear();
+    diskAgreed = false;
     sentAt = now;
     link.send(Message.newBuilder().setOrders(orders).build());
   }

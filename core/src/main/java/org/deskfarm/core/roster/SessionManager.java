@@ -17,6 +17,7 @@ import org.deskfarm.core.env.Lateness;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Timing;
+import org.deskfarm.core.quorum.log.Lineages;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.roster.DialBacks.Verdict;
 import org.deskfarm.core.store.state.PeerRecord;
@@ -29,6 +30,7 @@ import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Policy;
+import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.SendOut;
 import org.deskfarm.format.wire.StoreEvent;
@@ -160,11 +162,6 @@ public final class SessionManager {
     return arrivals.rushing(present.size());
   }
 
-  /** Whether hardly any are arriving. That is enough for what is only wasted if they do come. */
-  public boolean crowdThinning() {
-    return attentiveSince == openedAt && arrivals.thinning();
-  }
-
   /** From the log, a new leader knows whom to expect, and who could be called. */
   public void recall(Peers logged) {
     this.logged = logged::named;
@@ -218,14 +215,17 @@ public final class SessionManager {
     var session = new Session(this, link, hello);
     present.put(name, session);
     byLink.put(link, session);
-    arrivals.calls(name);
+    boolean carriesOn = arrivals.calls(name);
+    session.diskTrusted = hello.hasDiskAgreed() && carriesOn && isInHistory(hello.getDiskAgreed());
     arrivals.joined(present.size());
     flushSoon(session);
-    LOG.info(
-        "Peer {} is here, on floor {}, with {} slots",
-        name,
-        session.floor(),
-        session.info().getSlots());
+    if (!carriesOn) {
+      LOG.info(
+          "Peer {} is here, on floor {}, with {} slots",
+          name,
+          session.floor(),
+          session.info().getSlots());
+    }
     listener.joined(session);
     accept(session, hello.getReport());
   }
@@ -393,6 +393,11 @@ public final class SessionManager {
     }
     report.getDialledList().forEach(result -> dialBacks.dialled(session, result));
     listener.reported(session, report);
+  }
+
+  private boolean isInHistory(Position commit) {
+    return commit.getEpoch() == log.position().getEpoch()
+        && !Lineages.lacks(log.seating().getLineage(), commit);
   }
 
   private Verdict loggedVerdict(Contact address) {

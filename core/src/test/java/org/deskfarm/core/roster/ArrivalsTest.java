@@ -48,7 +48,7 @@ class ArrivalsTest {
       arrivals.calls(Integer.toString(present));
       arrivals.joined(++present);
     }
-    assertThat(arrivals.thinning()).isFalse();
+    assertThat(arrivals.over(present)).isFalse();
 
     for (int peer = 800; peer < 830; peer++) {
       loop.run(100);
@@ -56,7 +56,6 @@ class ArrivalsTest {
       arrivals.joined(++present);
     }
 
-    assertThat(arrivals.thinning()).isTrue();
     assertThat(arrivals.over(present)).isTrue();
   }
 
@@ -93,5 +92,26 @@ class ArrivalsTest {
 
     assertThat(arrivals.rushing(70)).isFalse();
     assertThat(arrivals.over(70)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 700, true", "10000, 7000, true", "10000, 4000, false"})
+  void onceMostHaveComeTheWaitForTheRestDoesNotGrowWithTheOffice(
+      int peers, int come, boolean over) {
+    var loop = new FakeLoop(1);
+    var log = new FakeLog(loop);
+    log.seating = Seating.newBuilder().setSize(peers).build();
+    var arrivals = new Arrivals(loop, log);
+    arrivals.expect(IntStream.range(0, peers).mapToObj(Integer::toString).toList(), peers);
+    loop.run(700);
+    assertThat(arrivals.rushing(0)).as("the first are still on their way").isTrue();
+    for (int present = 1; present <= come; present++) {
+      arrivals.calls(Integer.toString(present));
+      arrivals.joined(present);
+    }
+    loop.run(900);
+    assertThat(arrivals.over(come)).isFalse();
+    loop.run(500);
+    assertThat(arrivals.over(come)).isEqualTo(over);
   }
 }

@@ -51,6 +51,8 @@ public final class Directory implements Network.Receiver {
           .thenComparingLong(Seating::getTerm)
           .thenComparingLong(Seating::getRevision);
 
+  public final Heirs heirs;
+
   private final Loop loop;
   private final Network network;
   private final Memory memory;
@@ -89,6 +91,7 @@ public final class Directory implements Network.Receiver {
     this.network = network;
     this.memory = memory;
     search = new Search(loop, this);
+    heirs = new Heirs(loop, this);
     seating = memory.load();
     saved = seating;
     lastSwitch = seating.getLastSwitch();
@@ -252,6 +255,7 @@ public final class Directory implements Network.Receiver {
   public void broken(Link link) {
     if (link.remote().role() == Identity.Role.PEER) {
       addresses.failed(link.remote().name());
+      heirs.broken(link);
       forgetStray(link.remote().name());
       if (leads(link.remote().name())) {
         suspect();
@@ -559,6 +563,14 @@ public final class Directory implements Network.Receiver {
             .setEpoch(epoch())
             .setUnreachableTerm(!trusted && seating.hasLeader() ? seating.getTerm() : 0);
     network.to(peer).send(Message.newBuilder().setWhoLeads(asked).build());
+  }
+
+  /** Asks a seat to tell of every new leader, for as long as the link that is returned lasts. */
+  Link subscribe(Contact seat) {
+    var asked = question.toBuilder().setBrief(true).setStanding(true).setEpoch(epoch());
+    Link link = network.to(addresses.current(seat));
+    link.send(Message.newBuilder().setWhoLeads(asked).build());
+    return link;
   }
 
   void discover() {

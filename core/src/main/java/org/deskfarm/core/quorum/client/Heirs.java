@@ -1,9 +1,11 @@
 package org.deskfarm.core.quorum.client;
 
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Map;
+import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Timing;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Seating;
 
@@ -23,12 +25,13 @@ public final class Heirs {
 
   private final Loop loop;
   private final Directory directory;
+  private final Map<String, Link> called = new HashMap<>();
   private Seating seen = Seating.getDefaultInstance();
   private List<Contact> heirs = List.of();
-  private Set<String> called = Set.of();
   private long callAt = Long.MAX_VALUE;
+  private long renewAt;
 
-  public Heirs(Loop loop, Directory directory) {
+  Heirs(Loop loop, Directory directory) {
     this.loop = loop;
     this.directory = directory;
   }
@@ -38,32 +41,49 @@ public final class Heirs {
     return Math.min(MOST, peers / PEERS_PER_HEIR);
   }
 
-  /** Whether this peer should have a connection to that seat already. */
-  public boolean hasCalled(Contact seat) {
-    return called.contains(seat.getName());
+  /**
+   * When to greet a leader. Those that need a handshake take turns. So do all who greet the {@code
+   * same} one again, since it may be behind already.
+   */
+  public long turnMillis(Contact leader, boolean same) {
+    if (!same && called.containsKey(leader.getName())) {
+      return 0;
+    }
+    int spared = same ? 0 : directory.published().getConnected();
+    return Timing.turnMillis(Math.max(0, directory.size() - spared), loop.random());
   }
 
   public void tick() {
     Seating seating = directory.published();
+    long now = loop.now();
     if (seating.getTerm() != seen.getTerm() || seating.getRevision() != seen.getRevision()) {
-      List<Contact> first =
+      heirs =
           seating.getSeatsList().stream()
               .filter(seat -> !seat.getName().equals(seating.getLeader().getName()))
               .limit(count(directory.size()))
               .toList();
-      // A seat tells each of its callers of one new leader only.
-      if (!first.equals(heirs) || seating.getTerm() != seen.getTerm()) {
-        long spread = SPREAD_MILLIS_PER_PEER * directory.size();
-        long turn = first.isEmpty() ? 0 : loop.random().nextLong(spread);
-        callAt = Math.min(callAt, loop.now() + turn);
-      }
-      heirs = first;
       seen = seating;
+      called.keySet().retainAll(heirs.stream().map(Contact::getName).toList());
     }
-    if (loop.now() >= callAt && directory.hasLeader()) {
-      callAt = loop.now() + RENEWAL_MILLIS;
-      called = heirs.stream().map(Contact::getName).collect(Collectors.toSet());
-      heirs.stream().map(directory.addresses()::current).forEach(directory::ask);
+    if (callAt == Long.MAX_VALUE && (called.size() < heirs.size() || (any() && now >= renewAt))) {
+      callAt = now + loop.random().nextLong(SPREAD_MILLIS_PER_PEER * directory.size() + 1);
     }
+    if (now >= callAt && directory.hasLeader()) {
+      callAt = Long.MAX_VALUE;
+      if (now >= renewAt) {
+        renewAt = now + RENEWAL_MILLIS;
+        called.clear();
+      }
+      heirs.forEach(heir -> called.computeIfAbsent(heir.getName(), _ -> directory.subscribe(heir)));
+    }
+  }
+
+  /** Whether some seat will tell this peer of the next leader, unasked. */
+  boolean any() {
+    return !called.isEmpty();
+  }
+
+  void broken(Link link) {
+    called.remove(link.remote().name(), link);
   }
 }

@@ -24,6 +24,9 @@ final class Search {
   /** Seats nearly always know, so nobody else is asked for this long, and 1 ms for each peer. */
   private static final long RESTRAINT_MILLIS = 250;
 
+  /** An heir has had time to win, and to say so. Until then, questions would only delay it. */
+  private static final long SUCCESSION_MILLIS = 1_500;
+
   /** The local network is asked after this long, and then at doubling gaps. */
   private static final long FIRST_DISCOVERY_MILLIS = 3_000;
 
@@ -86,6 +89,11 @@ final class Search {
     }
     Seating seating = directory.published();
     long elapsed = loop.now() - begunAt;
+    if (elapsed < SUCCESSION_MILLIS && seating.hasLeader() && directory.heirs.any()) {
+      ask(Set.of(seating.getLeader()), true);
+      loop.after(SUCCESSION_MILLIS, this::round);
+      return;
+    }
     boolean widely = seating.getSeatsCount() == 0 || elapsed >= RESTRAINT_MILLIS + directory.size();
     if (!seatAnswered || widely) {
       firstSeat = loop.random().nextInt();

@@ -62,6 +62,10 @@ public final class Seats implements Network.Receiver {
    */
   private final Set<Link> askers = new LinkedHashSet<>();
 
+  /** The peers that have this seat as an heir. They hear of each new leader, but only once. */
+  private final Set<Link> subscribers = new LinkedHashSet<>();
+
+  private long announcedTerm;
   private Consumer<ReleaseSwitch> handedOver = _ -> {};
 
   public Seats(
@@ -163,6 +167,9 @@ public final class Seats implements Network.Receiver {
     }
     switch (message.getKindCase()) {
       case WHO_LEADS -> {
+        if (fromPeer && message.getWhoLeads().getStanding()) {
+          subscribers.add(from);
+        }
         Seating.Builder answer = tell(from).toBuilder();
         if (message.getWhoLeads().getBrief()) {
           answer.clearPeers();
@@ -210,6 +217,7 @@ public final class Seats implements Network.Receiver {
   @Override
   public void broken(Link link) {
     askers.remove(link);
+    subscribers.remove(link);
     raftTransport.broken(link);
     Seat seat = lifecycle.seat();
     if (seat != null) {
@@ -345,7 +353,17 @@ public final class Seats implements Network.Receiver {
       loop.after(REMINDER_MILLIS, () -> remind(lead));
       loop.after(CONFIGURED_REMINDER_MILLIS, () -> remindConfigured(lead));
     }
-    Message news = Message.newBuilder().setSeating(seating()).build();
+    Seating.Builder seating = seating().toBuilder();
+    if (lead != null) {
+      seating.setConnected(subscribers.size());
+    }
+    Message news = Message.newBuilder().setSeating(seating).build();
+    if (lifecycle.seated() && seating.getTerm() != announcedTerm) {
+      Message brief = Message.newBuilder().setSeating(seating.clearPeers()).build();
+      subscribers.forEach(link -> link.send(brief));
+      audience.removeAll(subscribers);
+    }
+    announcedTerm = seating.getTerm();
     audience.forEach(link -> link.send(news));
   }
 

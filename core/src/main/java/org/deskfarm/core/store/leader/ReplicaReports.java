@@ -235,6 +235,9 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
       depots.admit(member, catalogue.peers);
       members.add(member);
       reconcilers.put(member, reconciler);
+      if (session.diskTrusted()) {
+        reconciler.assumeAgreed();
+      }
       reconciler.check();
     }
   }

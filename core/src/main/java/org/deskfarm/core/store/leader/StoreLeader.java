@@ -169,9 +169,7 @@ public final class StoreLeader implements SessionManager.Listener {
     replicaReports.tagger.tick();
     waitingPuts.tick(now);
     if (!sessionManager.settled()) {
-      if (!everSettled && sessionManager.crowdThinning()) {
-        replicaReports.repairer.renewEarly(absent(catalogue.peers.all().stream()));
-      }
+
       return;
     }
     if (!everSettled) {

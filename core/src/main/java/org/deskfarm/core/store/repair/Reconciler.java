@@ -88,6 +88,9 @@ public final class Reconciler {
     if (expected != null || unappliedRecords > 0) {
       return;
     }
+    if (member.reconciled) {
+      member.session.reportsLogged();
+    }
     long now = recorder.loop().now();
     long difference = member.session.disk().getInventoryDigest() - table.digest(member.peer);
     if (difference != mismatch) {
@@ -269,10 +272,16 @@ public final class Reconciler {
     member.strays.clear();
   }
 
-  private void agree() {
+  /** Takes the last leader's word, until a difference has lasted for as long as any may. */
+  public void assumeAgreed() {
     agreedAt = recorder.loop().now();
     mismatchChangedAt = agreedAt;
     agreed.run();
+  }
+
+  private void agree() {
+    member.session.diskAgreed();
+    assumeAgreed();
   }
 
   private void log(CopiesChanged.Builder change, Runnable applied) {

@@ -8,7 +8,6 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.deskfarm.core.store.placement.Balance;
 import org.deskfarm.core.store.placement.Demand;
 import org.deskfarm.core.store.placement.Demands;
@@ -72,7 +71,6 @@ public final class RedundancyMonitor {
   /** How many more rows the sweep is to pass with the looks that suspects leave over. */
   private int hurried;
 
-  private boolean inspectedEarly;
   private int looks;
   private boolean shuffling;
 
@@ -181,14 +179,6 @@ public final class RedundancyMonitor {
       sweepRow = 0;
       sweepAt = now + SWEEP_REST_MILLIS;
     }
-  }
-
-  void inspectWorkEarly(Stream<PeerRecord> absent, long now) {
-    if (!inspectedEarly) {
-      inspectedEarly = true;
-      absent.forEach(peer -> foundAbsent(peer, now));
-    }
-    inspectWork(now);
   }
 
   /** It left before this leader came. If the log has yet to say so, that was only just before. */

@@ -10,7 +10,6 @@ import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.store.placement.Demand;
 import org.deskfarm.core.store.placement.Demands;
@@ -205,16 +204,6 @@ public final class Repairer {
     if (!shuffling) {
       audit.tick();
     }
-  }
-
-  /** In place of a new leader's ticks: a job's output can't wait until it is sure who has left. */
-  public void renewEarly(Stream<PeerRecord> absent) {
-    underway.giveUpOnHopeless();
-    monitor.inspectWorkEarly(absent, loop.now());
-    beginPasses(loop.now());
-    queue.lines().stream()
-        .filter(line -> line.need == Need.LAST_MAP_OUTPUT || line.need == Need.RENEWAL)
-        .forEach(this::pass);
   }
 
   /** For a peer that has finished its orders before the next tick. */

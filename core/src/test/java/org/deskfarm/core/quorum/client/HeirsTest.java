@@ -3,7 +3,9 @@ package org.deskfarm.core.quorum.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.FakeLoop;
@@ -19,19 +21,38 @@ class HeirsTest implements Network, Directory.Memory {
   private final FakeLoop loop = new FakeLoop(1);
   private final Directory directory = new Directory(loop, this, this, List.of());
   private final List<String> asked = new ArrayList<>();
+  private final Map<Contact, Link> links = new HashMap<>();
   private int revision;
 
   HeirsTest() {
     directory.speakFor(contact("me"));
-    loop.every(250, new Heirs(loop, directory)::tick);
+    loop.every(250, directory.heirs::tick);
   }
 
   @Test
-  void theFirstThreeAreAskedOnceAndAgainForANewHeirOrLeader() {
+  void eachOfTheFirstThreeIsAskedOnceWhoeverLeads() {
     assertThat(askedAfter(1_000, 1, "b", "a b c d e f")).containsExactly("a", "c", "d");
     assertThat(askedAfter(1_000, 1, "b", "a b c d e g")).isEmpty();
-    assertThat(askedAfter(1_000, 1, "b", "a b d e g")).containsExactly("a", "d", "e");
-    assertThat(askedAfter(1_000, 2, "g", "a d e g")).containsExactly("a", "d", "e");
+    assertThat(askedAfter(1_000, 1, "b", "a b d e g")).containsExactly("e");
+    assertThat(askedAfter(1_000, 2, "g", "a d e g")).isEmpty();
+  }
+
+  @Test
+  void anHeirWhoseConnectionBrokeIsAskedAgain() {
+    var _ = askedAfter(1_000, 1, "b", "a b c d");
+    directory.broken(to(contact("c")));
+    assertThat(askedAfter(1_000, 1, "b", "a b c d")).containsExactly("c");
+  }
+
+  @Test
+  void aPeerThatHasLostItsLeaderLeavesTheSeatsInPeaceForAnElection() {
+    var _ = askedAfter(1_000, 1, "b", "a b c d e f");
+    asked.clear();
+    directory.suspect();
+    loop.run(1_400);
+    assertThat(asked).containsOnly("b");
+    loop.run(1_000);
+    assertThat(asked).containsAnyOf("a", "c", "d", "e", "f");
   }
 
   @Test
@@ -60,6 +81,10 @@ class HeirsTest implements Network, Directory.Memory {
 
   @Override
   public Link to(Contact peer) {
+    return links.computeIfAbsent(peer, this::connect);
+  }
+
+  private Link connect(Contact peer) {
     return new Link() {
       @Override
       public Identity remote() {
