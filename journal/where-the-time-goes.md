@@ -109,3 +109,8 @@ The loop now gets the finished message. B ran five jobs without a halt.
 
 0.5.0 has the same lines, so we take this for the cause of its three halts too. That isn't shown: here it ran four jobs without one. A hit it far more often, and we don't know why.
 No test reaches the race; the method that took a builder now takes a message.
+
+## The Fleet, with every peer profiled
+
+**The question, written before the run:** what fills the leader's thread, and where do the peers' and the kernel's cycles go, when pieces are small and the network is real?
+One machine can't say: its loopback costs a tenth as much, and it holds a tenth of the peers. The Fleet is the smallest bed with both.
