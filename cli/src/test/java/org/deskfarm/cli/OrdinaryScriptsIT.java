@@ -22,6 +22,14 @@ final class OrdinaryScriptsIT extends OnOneFarm {
   }
 
   @Test
+  void aScriptThatCouldMissAToolUnseenIsWarnedOf() throws Exception {
+    String mapper = "--mapper=sh -c 'cat 2>/dev/null'";
+
+    assertThat(mapOneLine("unguarded", "--name=unguarded", mapper).expect(0).err())
+        .contains("without `set -e`");
+  }
+
+  @Test
   void aScriptThatHasAnErrorOnEveryPcMustAllowIt() throws Exception {
     String mapper = "--mapper=sh -c 'no-such-tool; cat'";
 
