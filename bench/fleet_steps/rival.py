@@ -8,7 +8,7 @@ from argparse import Namespace
 from pathlib import Path
 
 from harness.hadoop import DATA_NODE, NAME_NODE, SHELL, HdfsSetup, install, settings
-from harness.spark import HEAP_MB_PER_SLOT, MASTER, SparkSetup
+from harness.spark import HEAP_MB_PER_SLOT, MASTER, PARQUET, SparkSetup
 from harness.tools import ROOT, output_of, wait_until
 
 from . import answer, layout, sizes, table
@@ -80,6 +80,9 @@ class Rival:
             steps.on_client(lambda: self.await_log("master", "elected leader", 1))
             steps.on_pcs(lambda: self.start("worker", [*named, *spark.worker(SLOTS, self.folder / "work")]))
             steps.on_client(lambda: self.await_log("master", "Registering worker", len(hosts)))
+            if options.parquet:
+                steps.on_client(lambda: spark.submit(PARQUET, options.codec, options.limit, []))
+                steps.on_pcs(lambda: output_of("sync"))
             for turn in range(options.jobs):
                 self.job(spark, "calm" if turn else "cold", int(values["spark.sql.shuffle.partitions"]))
         finally:
@@ -91,7 +94,8 @@ class Rival:
         options, steps = self.options, self.steps
         output = steps.on_client(lambda: f"/risk-{round(time.time())}")
         seconds = steps.on_client(lambda: spark.submit(output, options.codec, options.limit, []))
-        record = {"build": "spark", "run": name, "state": "committed", "client_seconds": seconds}
+        build = "spark on parquet" if options.parquet else "spark"
+        record = {"build": build, "run": name, "state": "committed", "client_seconds": seconds}
         record |= {"settings": [options.codec, *options.set], "machines": len(self.fleet.living())}
 
         def reader(share: range) -> list[object]:

@@ -13,11 +13,10 @@ from . import oracle
 from .bed import MAPS_PER_GB, Bed, Cost, check, measure, print_row
 from .hadoop import Hdfs, MapReduce
 from .office import pinned
-from .spark import Spark
+from .spark import PARQUET, Spark
 from .storm import Storm
 from .tools import cpu_seconds
 
-PARQUET = "/claims.parquet"
 COPIES_IN_STORMS = 6
 
 

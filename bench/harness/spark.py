@@ -15,6 +15,7 @@ from .tools import CACHE
 
 HOME = CACHE / "spark"
 HEAP_MB_PER_SLOT = 1500
+PARQUET = "/claims.parquet"
 OPENED = ("java.lang.invoke", "java.nio", "java.net", "java.util", "sun.nio.ch", "jdk.internal.ref")
 MASTER = ("-Xmx1g", "org.apache.spark.deploy.master.Master")
 

@@ -17,8 +17,9 @@ import scala.Tuple2;
 /**
  * The risk job in Spark SQL, with one shuffle and hash aggregation. Given the input and a codec for
  * the output, it runs one job for each output folder named on standard input, and prints its time.
- * A name that ends in .parquet gets the parsed columns instead, and later jobs read those. A line
- * "INPUT OUTPUT" adds that input to a table of claims, and answers from the table.
+ * A name that ends in .parquet gets the parsed columns instead, unless it has them, and later jobs
+ * read those. A line "INPUT OUTPUT" adds that input to a table of claims, and answers from the
+ * table.
  */
 public final class SparkRisk {
   private static final String COLUMNS =
@@ -84,7 +85,7 @@ WITH claims AS (
       } else if (output.endsWith(".parquet")) {
         // Fewer and larger files than the input has blocks.
         int files = 2 * spark.sparkContext().defaultParallelism();
-        transactions.coalesce(files).write().parquet(output);
+        transactions.coalesce(files).write().mode("ignore").parquet(output);
         parquet = output;
       } else {
         transactions.createOrReplaceTempView("transactions");
