@@ -114,3 +114,29 @@ No test reaches the race; the method that took a builder now takes a message.
 
 **The question, written before the run:** what fills the leader's thread, and where do the peers' and the kernel's cycles go, when pieces are small and the network is real?
 One machine can't say: its loopback costs a tenth as much, and it holds a tenth of the peers. The Fleet is the smallest bed with both.
+
+The build was d481870a, with async-profiler sampling every peer each 5 ms, which costs some of these seconds. Plain TCP cost 7.6 CPU s/GB, so the limit was 3.9 s. Every answer was right.
+
+| | Calm | The leader is killed | Storm 2 |
+|---|---|---|---|
+| Seconds | 29.3, 28.7, 27.0 | 37.8 | 109.9 |
+| Maps: half of the PCs, 90%, the last | 17.2, 17.7, 18.3 | 25.0, 25.7, 26.5 | 68.9, 103.8, 105.4 |
+| Reduces, likewise | 22.1, 23.2, 24.7 | 30.4, 32.3, 35.1 | 95.2, 106.2, 106.2 |
+| Cores in the maps, %: workers, peers, kernel, stolen, idle | 23, 29, 26, 14, 8 | 21, 26, 24, 11, 19 | 8, 26, 21, 7, 37 |
+| In the reduces | 46, 12, 16, 7, 19 | 40, 12, 16, 6, 26 | 9, 24, 18, 6, 43 |
+| What slots mostly waited for in the maps, % | A core, 49 | The leader, 45 | Other tasks, 55 |
+| Maps run again; GB of repair | 0; 0 | 0; 0 | 799; 84 |
+
+| The calm leader's thread | % | An ordinary peer | % |
+|---|---|---|---|
+| Choosing and ordering tasks | 29 | Sending and receiving bulk bytes, with TLS | 24 |
+| Repair and its sweeps, mostly for the output's parity | 17 | Gathering; of it, first touches of scratch pages | 13; 6 |
+| Reports | 9 | Storing others' runs | 10 |
+| Applying the log | 7 | The output's parity | 7 |
+| Sweeping for tags | 3 | Checking stored files; rewriting its list of seats | 3; 3 |
+| The feed | About 1 | Copying local input for the worker | 3 |
+
+The profiles cover the pauses between jobs too, which is when parity is made. The leader's network thread took three fifths as much again as its loop.
+
+**A wrong guess:** that the feed filled the leader. Here it is 1%, and 4% in the storm. **And one about the kernel:** besides the tunnels, a tenth of all busy time goes on finding and zeroing fresh pages.
+The storm had no change of leader, and was still four times calm, with two fifths of the cores idle.
