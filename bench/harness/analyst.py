@@ -22,12 +22,16 @@ class Answer(NamedTuple):
 
 
 @functools.cache
+def class_path() -> str:
+    """Of all modules and their tests, brought up to date."""
+    script = "from recompile import class_path, recompile; recompile(); print('', class_path('cli'), sep='\\n')"
+    return output_of("env", "-C", ROOT / "tools", sys.executable, "-c", script).splitlines()[-1]
+
+
 def sql_times() -> list[object]:
     """The command that runs bench/SqlTimes.java."""
-    script = "from recompile import class_path, recompile; recompile(); print('', class_path('cli'), sep='\\n')"
-    class_path = output_of("env", "-C", ROOT / "tools", sys.executable, "-c", script).splitlines()[-1]
     options = ["--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow", "-XX:+UseSerialGC"]
-    return [java(), *options, "-cp", class_path, ROOT / "bench/SqlTimes.java"]
+    return [java(), *options, "-cp", class_path(), ROOT / "bench/SqlTimes.java"]
 
 
 @contextmanager

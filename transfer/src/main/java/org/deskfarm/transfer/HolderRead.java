@@ -33,9 +33,10 @@ record HolderRead<T>(
       ReadObjects.Builder read = nextRequest(rest);
       try (BulkStream stream =
           holders.open(holder, TransferRequest.newBuilder().setRead(read), hasty)) {
+        var lengths = new Lengths(stream);
         for (ReadObject object : read.getObjectsList()) {
           Map<ObjectSlice, T> received =
-              receive(requireNonNull(wanted.get(object.getObject())), stream);
+              receive(requireNonNull(wanted.get(object.getObject())), lengths, stream);
           if (!received.isEmpty()) {
             arrived.accept(object.getObject(), received);
           }
@@ -60,11 +61,11 @@ record HolderRead<T>(
   }
 
   /** Empty if the holder lacks the object. */
-  private Map<ObjectSlice, T> receive(List<ObjectSlice> pieces, BulkStream stream)
+  private Map<ObjectSlice, T> receive(List<ObjectSlice> pieces, Lengths lengths, BulkStream stream)
       throws IOException {
     Map<ObjectSlice, T> received = new HashMap<>();
     for (ObjectSlice piece : pieces) {
-      long length = Holders.receiveLength(stream);
+      long length = lengths.take();
       if (length < 0) {
         return Map.of();
       }

@@ -1,7 +1,6 @@
 package org.deskfarm.transfer;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -35,9 +34,6 @@ import org.slf4j.LoggerFactory;
 public final class Holders {
   private static final Logger log = LoggerFactory.getLogger(Holders.class);
 
-  /** In place of a piece's length. */
-  static final long ABSENT = -1;
-
   private final Streams streams;
   private final String floor;
   private final @Nullable LocalStore local;
@@ -67,7 +63,7 @@ public final class Holders {
     var request = TransferRequest.newBuilder().setRead(read);
     for (Contact source : chooser.suspectsLast(sources)) {
       try (BulkStream stream = open(source, request)) {
-        long length = receiveLength(stream);
+        long length = new Lengths(stream).take();
         if (length == object.getSize()) {
           return receiver.receive(Bytes.of(stream, length).checkedBy(ObjectVerifier.ofObject(id)));
         }
@@ -186,12 +182,6 @@ public final class Holders {
   private Duration hastyPatience(Contact peer) {
     long learned = streams.learnedPatience().toMillis();
     return Duration.ofMillis(chooser.hastyPatienceMillis(peer.getName(), learned));
-  }
-
-  static long receiveLength(BulkStream stream) throws IOException {
-    ByteBuffer length = ByteBuffer.allocate(Long.BYTES);
-    stream.receive(length);
-    return length.getLong(0);
   }
 
   /** Has a holder check its copies, and passes on its reports. */

@@ -28,11 +28,8 @@ public interface LocalStore {
    */
   Use use(long id, Runnable failed);
 
-  /**
-   * The same for a run, which stays open for its next readers. Null if it isn't held. A failure to
-   * read it calls for a {@link #check}.
-   */
-  @Nullable OpenCopy openRun(long id, Runnable failed) throws IOException;
+  /** The same for many runs, one after another. Their files stay open for the next reader. */
+  Runs readRuns(Runnable failed);
 
   List<Long> objects();
 
@@ -78,9 +75,17 @@ public interface LocalStore {
     void close();
   }
 
-  /** A copy that others read at the same time, so a thread that may be interrupted must not. */
-  record OpenCopy(Path path, FileChannel file, ObjectIndex index, Use use)
-      implements AutoCloseable {
+  /** For one thread. */
+  interface Runs extends Use {
+    /**
+     * Null if it isn't held. The run is good until the next call. A failure to read it calls for a
+     * {@link #check}.
+     */
+    @Nullable OpenRun open(long id) throws IOException;
+  }
+
+  /** Others read its file at the same time, so a thread that may be interrupted must not. */
+  record OpenRun(Path path, FileChannel file, ObjectIndex index) {
     boolean has(int[] sections) {
       for (int section : sections) {
         if (section < 0 || section >= index.sections()) {
@@ -88,11 +93,6 @@ public interface LocalStore {
         }
       }
       return true;
-    }
-
-    @Override
-    public void close() {
-      use.close();
     }
   }
 

@@ -30,9 +30,13 @@ final class PieceReceiver implements AutoCloseable {
   /** On a slow link, whoever watches the read must not wait for a whole batch to hear of it. */
   private static final long LONGEST_BATCH_NANOS = MILLISECONDS.toNanos(100);
 
+  /** So that progress shows even on a slow link. */
+  private static final int MOST_AWAITED_BYTES = 128 << 10;
+
   private record Whole(int run, List<Extent.Builder> pieces) {}
 
   private final BulkStream stream;
+  private final Lengths lengths;
   private final ScratchFiles files;
   private final Places places;
   private final int[] sections;
@@ -44,6 +48,10 @@ final class PieceReceiver implements AutoCloseable {
   /** For each section, the pieces that are in the batch, with their positions there. */
   private final List<List<Extent.Builder>> unwritten = new ArrayList<>();
 
+  /** The last of those, whose bytes have yet to be taken from the stream. */
+  private final List<Extent.Builder> awaited = new ArrayList<>();
+
+  private int awaitedBytes;
   private final List<Whole> untold = new ArrayList<>();
   private long flushedAt = System.nanoTime();
 
@@ -55,6 +63,7 @@ final class PieceReceiver implements AutoCloseable {
       LongConsumer progress,
       RunReader.Arrivals arrivals) {
     this.stream = stream;
+    lengths = new Lengths(stream);
     this.files = files;
     this.places = places;
     this.sections = sections;
@@ -65,16 +74,19 @@ final class PieceReceiver implements AutoCloseable {
     }
   }
 
-  /** The runs that came whole before the holder failed still count. */
   void receive(long[] runs) throws IOException {
     try {
       for (int run = 0; run < runs.length; run++) {
         receiveRun(run, runs[run]);
-        if (System.nanoTime() - flushedAt > LONGEST_BATCH_NANOS) {
-          flush();
-        }
       }
+      takeAwaited();
     } catch (BulkStream.Broken | DamagedObjectException e) {
+      // The runs that came whole and sound before this still count.
+      if (!awaited.isEmpty()) {
+        long firstLacking = awaited.getFirst().getPosition();
+        unwritten.forEach(pieces -> pieces.removeIf(piece -> piece.getPosition() >= firstLacking));
+        untold.removeIf(whole -> whole.pieces.stream().anyMatch(awaited::contains));
+      }
       flush();
       throw e;
     }
@@ -89,33 +101,56 @@ final class PieceReceiver implements AutoCloseable {
   private void receiveRun(int run, long id) throws IOException {
     List<Extent.Builder> pieces = new ArrayList<>(sections.length);
     for (int place = 0; place < sections.length; place++) {
-      long length = Holders.receiveLength(stream);
+      if (lengths.pending() == 0 || awaitedBytes >= MOST_AWAITED_BYTES) {
+        takeAwaited();
+        if (System.nanoTime() - flushedAt > LONGEST_BATCH_NANOS) {
+          flush();
+        }
+      }
+      long length = lengths.take();
       if (length < 0) {
         return;
       }
-      if (length > batch.remaining()) {
+      if (length > batch.remaining() - awaitedBytes) {
+        takeAwaited();
         flush();
       }
       int section = sections[place];
       var piece = Extent.newBuilder().setObject(id).setSection(section).setLength(length);
-      var verifier = ObjectVerifier.ofSections(id, section, 1);
       if (length > BATCH_BYTES) {
         Path file = places.place(section, length);
-        Bytes bytes = Bytes.of(stream, length).checkedBy(verifier).countedBy(progress);
+        Bytes bytes = Bytes.of(stream, length).checkedBy(verifierOf(piece)).countedBy(progress);
         piece.setFile(file.toString()).setPosition(files.append(file, length, bytes));
       } else {
-        int start = batch.position();
-        ByteBuffer body = batch.slice(start, (int) length);
-        stream.receive(body);
-        progress.accept(length);
-        verifier.update(body.flip());
-        verifier.finish();
-        batch.position(start + (int) length);
-        unwritten.get(place).add(piece.setPosition(start));
+        awaited.add(piece.setPosition(batch.position() + awaitedBytes));
+        awaitedBytes += (int) length;
+        unwritten.get(place).add(piece);
       }
       pieces.add(piece);
     }
     untold.add(new Whole(run, pieces));
+  }
+
+  private void takeAwaited() throws IOException {
+    stream.receive(batch.slice(batch.position(), awaitedBytes));
+    progress.accept(awaitedBytes);
+    batch.position(batch.position() + awaitedBytes);
+    awaitedBytes = 0;
+    int sound = 0;
+    try {
+      for (Extent.Builder piece : awaited) {
+        ObjectVerifier verifier = verifierOf(piece);
+        verifier.update(batch.slice((int) piece.getPosition(), (int) piece.getLength()));
+        verifier.finish();
+        sound++;
+      }
+    } finally {
+      awaited.subList(0, sound).clear();
+    }
+  }
+
+  private static ObjectVerifier verifierOf(Extent.Builder piece) {
+    return ObjectVerifier.ofSections(piece.getObject(), piece.getSection(), 1);
   }
 
   private void flush() throws IOException {

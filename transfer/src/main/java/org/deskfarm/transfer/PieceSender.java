@@ -14,6 +14,7 @@ import org.deskfarm.format.wire.ReadObjects;
 import org.deskfarm.format.wire.SectionRange;
 import org.deskfarm.net.Buffers;
 import org.deskfarm.net.BulkStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a request to read, and closes the stream. The bytes go from the file to the stream
@@ -21,13 +22,16 @@ import org.deskfarm.net.BulkStream;
  */
 public final class PieceSender implements AutoCloseable {
   private static final int BATCH_BYTES = 256 << 10;
+  private static final int MOST_PIECES_IN_A_BATCH = 4_096;
 
   private final LocalStore store;
   private final BulkStream stream;
   private final Runnable unreadable;
   private final ByteBuf memory = Buffers.SHARED.directBuffer(BATCH_BYTES);
 
-  /** Lengths and small pieces wait here, so that each doesn't cost a packet of its own. */
+  private final Lengths lengths;
+
+  /** Small pieces wait here, so that each doesn't cost a packet of its own. */
   private final ByteBuffer batch = memory.nioBuffer(0, BATCH_BYTES).slice();
 
   /** Whether some of the present object is on its way, so that it can't be called absent. */
@@ -36,17 +40,25 @@ public final class PieceSender implements AutoCloseable {
   private PieceSender(LocalStore store, BulkStream stream) {
     this.store = store;
     this.stream = stream;
+    lengths = new Lengths(stream);
     unreadable = () -> stream.abandon("its copy can't be read");
   }
 
   /** The same sections of each run, for a {@link RunReader}. */
   public static void send(LocalStore store, BulkStream stream, long[] runs, int[] sections)
       throws IOException, InterruptedException {
-    try (var sender = new PieceSender(store, stream)) {
+    try (var sender = new PieceSender(store, stream);
+        LocalStore.Runs held = store.readRuns(sender.unreadable)) {
       for (long run : runs) {
-        sender.sendOrExcuse(run, () -> sender.sendSections(run, sections));
+        sender.begin();
+        try {
+          sender.sendSections(run, held.open(run), sections);
+        } catch (IOException e) {
+          sender.failed(run, e);
+        }
+        sender.end();
       }
-      stream.finish(sender.batch.flip());
+      sender.finish();
     }
   }
 
@@ -55,9 +67,15 @@ public final class PieceSender implements AutoCloseable {
     try (var sender = new PieceSender(store, stream)) {
       for (ReadObject object : request.getObjectsList()) {
         long id = object.getObject();
-        sender.sendOrExcuse(id, () -> sender.sendRanges(id, object.getRangesList()));
+        sender.begin();
+        try {
+          sender.sendRanges(id, object.getRangesList());
+        } catch (IOException e) {
+          sender.failed(id, e);
+        }
+        sender.end();
       }
-      stream.finish(sender.batch.flip());
+      sender.finish();
     }
   }
 
@@ -66,34 +84,48 @@ public final class PieceSender implements AutoCloseable {
     memory.release();
   }
 
-  private interface Sending {
-    void run() throws IOException;
-  }
-
-  private void sendOrExcuse(long id, Sending sending) throws IOException, InterruptedException {
+  private void begin() throws IOException {
     begun = false;
-    try {
-      sending.run();
-    } catch (BulkStream.Broken e) {
-      throw e;
-    } catch (IOException e) {
-      store.check(id);
-      if (begun) {
-        throw e;
-      }
-    }
-    if (!begun) {
-      sendLength(Holders.ABSENT);
+    if (lengths.pending() >= MOST_PIECES_IN_A_BATCH) {
+      flush();
     }
   }
 
-  private void sendSections(long id, int[] sections) throws IOException {
-    try (LocalStore.OpenCopy run = store.openRun(id, unreadable)) {
-      if (run != null && run.has(sections)) {
-        for (int section : sections) {
-          sendRegion(id, run.file(), run.index().position(section), run.index().length(section, 1));
-        }
+  private void failed(long id, IOException failure) throws IOException, InterruptedException {
+    if (failure instanceof BulkStream.Broken) {
+      throw failure;
+    }
+    store.check(id);
+    if (begun) {
+      throw failure;
+    }
+  }
+
+  private void end() {
+    if (!begun) {
+      lengths.add(Lengths.ABSENT);
+    }
+  }
+
+  /** A home's ranges mostly lie side by side, and then they take one read. */
+  private void sendSections(long id, LocalStore.@Nullable OpenRun run, int[] sections)
+      throws IOException {
+    if (run == null || !run.has(sections)) {
+      return;
+    }
+    ObjectIndex index = run.index();
+    for (int first = 0, end; first < sections.length; first = end) {
+      end = first + 1;
+      while (end < sections.length && sections[end] == sections[end - 1] + 1) {
+        end++;
       }
+      long start = index.position(sections[first]);
+      long length = index.position(sections[end - 1] + 1) - start;
+      makeRoom(length);
+      for (int each = first; each < end; each++) {
+        lengths.add(end == first + 1 ? length : index.length(sections[each], 1));
+      }
+      sendBytes(id, run.file(), start, length);
     }
   }
 
@@ -124,37 +156,42 @@ public final class PieceSender implements AutoCloseable {
 
   private void sendRegion(long id, FileChannel file, long position, long length)
       throws IOException {
+    makeRoom(length);
+    lengths.add(length);
+    sendBytes(id, file, position, length);
+  }
+
+  private void makeRoom(long length) throws IOException {
+    if (length > batch.remaining() && batch.position() > 0) {
+      flush();
+    }
+  }
+
+  private void sendBytes(long id, FileChannel file, long position, long length) throws IOException {
     begun = true;
-    sendLength(length);
     if (length > BATCH_BYTES) {
-      stream.sendAhead(batch.flip());
-      batch.clear();
+      lengths.sendAhead();
       stream.send(file, position, length);
       return;
     }
-    for (long end = position + length; position < end; ) {
-      if (!batch.hasRemaining()) {
-        flush();
-      }
-      batch.limit((int) Math.min(BATCH_BYTES, batch.position() + end - position));
-      int read = file.read(batch, position);
-      batch.limit(BATCH_BYTES);
-      if (read < 0) {
+    int start = batch.position();
+    batch.limit(start + (int) length);
+    while (batch.hasRemaining()) {
+      if (file.read(batch, position + batch.position() - start) < 0) {
         throw new DamagedObjectException(id, "it is cut short");
       }
-      position += read;
     }
-  }
-
-  private void sendLength(long length) throws IOException {
-    if (batch.remaining() < Long.BYTES) {
-      flush();
-    }
-    batch.putLong(length);
+    batch.limit(BATCH_BYTES);
   }
 
   private void flush() throws IOException {
+    lengths.sendAhead();
     stream.send(batch.flip());
     batch.clear();
+  }
+
+  private void finish() throws IOException {
+    lengths.sendAhead();
+    stream.finish(batch.flip());
   }
 }

@@ -1,5 +1,7 @@
 package org.deskfarm.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -64,14 +66,17 @@ public final class RunReader implements Closeable {
     long[] remote = new long[runs.length];
     int[] places = new int[runs.length];
     int count = 0;
-    for (int place = 0; place < runs.length; place++) {
-      List<Extent.Builder> own = ownPieces(runs[place], sections);
-      if (own != null) {
-        arrivals.arrived(place, own);
-      } else {
-        request.addRuns(runs[place]);
-        remote[count] = runs[place];
-        places[count++] = place;
+    LocalStore local = holders.local();
+    try (LocalStore.Runs held = local == null ? null : local.readRuns(() -> {})) {
+      for (int place = 0; place < runs.length; place++) {
+        List<Extent.Builder> own = held == null ? null : ownPieces(held, runs[place], sections);
+        if (own != null) {
+          arrivals.arrived(place, own);
+        } else {
+          request.addRuns(runs[place]);
+          remote[count] = runs[place];
+          places[count++] = place;
+        }
       }
     }
     if (count == 0 || holders.isSelf(holder)) {
@@ -133,13 +138,10 @@ public final class RunReader implements Closeable {
     return fileOf.apply(section);
   }
 
-  private @Nullable List<Extent.Builder> ownPieces(long id, int[] sections)
+  private @Nullable List<Extent.Builder> ownPieces(LocalStore.Runs held, long id, int[] sections)
       throws InterruptedException {
-    LocalStore local = holders.local();
-    if (local == null) {
-      return null;
-    }
-    try (LocalStore.OpenCopy run = local.openRun(id, () -> {})) {
+    try {
+      LocalStore.OpenRun run = held.open(id);
       if (run == null || !run.has(sections)) {
         return null;
       }
@@ -149,7 +151,7 @@ public final class RunReader implements Closeable {
       }
       return pieces;
     } catch (IOException e) {
-      local.check(id);
+      requireNonNull(holders.local()).check(id);
       return null;
     }
   }

@@ -57,7 +57,7 @@ final class ObjectStore implements LocalStore {
     this.volume = volume;
     this.holdings = holdings;
     readings = new Readings(volume);
-    runs = new OpenRuns(folder);
+    runs = new OpenRuns(folder, holdings);
     folder.listDamaged().forEach(id -> aside.add(id, folder.damagedFileOf(id), null));
     for (long id : folder.list()) {
       try {
@@ -100,18 +100,9 @@ final class ObjectStore implements LocalStore {
   }
 
   @Override
-  public @Nullable OpenCopy openRun(long id, Runnable failed) throws IOException {
+  public Runs readRuns(Runnable failed) {
     uses.incrementAndGet();
-    if (!holdings.contains(id)) {
-      return null;
-    }
-    Use use = use(id, failed);
-    try {
-      return runs.open(id, use);
-    } catch (IOException | RuntimeException e) {
-      use.close();
-      throw e;
-    }
+    return runs.read(transfers, failed);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.ObjectIndex;
 import org.deskfarm.transfer.LocalStore;
@@ -25,44 +26,77 @@ final class OpenRuns {
   private static final long MOST_SECTIONS = 4 << 20;
 
   private static final class Entry {
-    final Path path;
-    final FileChannel file;
-    final ObjectIndex index;
+    final LocalStore.OpenRun run;
 
-    // Guarded by the cache, which counts as a user while it has the entry.
-    int users = 1;
+    /** The cache counts as one while it has the entry. */
+    final AtomicInteger users = new AtomicInteger(1);
+
+    // Guarded by the cache.
     long usedInRound;
 
-    Entry(Path path, FileChannel file, ObjectIndex index) {
-      this.path = path;
-      this.file = file;
-      this.index = index;
+    Entry(LocalStore.OpenRun run) {
+      this.run = run;
+    }
+  }
+
+  private final class Reading implements LocalStore.Runs {
+    private final Uses uses;
+    private final Runnable failed;
+    private Uses.@Nullable Use use;
+    private @Nullable Entry current;
+
+    Reading(Uses uses, Runnable failed) {
+      this.uses = uses;
+      this.failed = failed;
+    }
+
+    @Override
+    public LocalStore.@Nullable OpenRun open(long id) throws IOException {
+      if (!holdings.contains(id)) {
+        return null;
+      }
+      if (use == null) {
+        use = uses.begin(id, failed);
+      } else {
+        use.moveTo(id);
+      }
+      releaseCurrent();
+      Entry known = take(id);
+      current = known != null ? known : load(id);
+      return current.run;
+    }
+
+    @Override
+    public void close() {
+      releaseCurrent();
+      if (use != null) {
+        use.close();
+      }
+    }
+
+    private void releaseCurrent() {
+      if (current != null) {
+        release(current);
+        current = null;
+      }
     }
   }
 
   private final ObjectFolder folder;
+  private final Holdings holdings;
 
   // Guarded by this, under which the disk is never asked. The least lately used comes first.
   private final SequencedMap<Long, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
   private long sections;
   private long round;
 
-  OpenRuns(ObjectFolder folder) {
+  OpenRuns(ObjectFolder folder, Holdings holdings) {
+    this.holdings = holdings;
     this.folder = folder;
   }
 
-  /** Closing the result also closes {@code use}. */
-  LocalStore.OpenCopy open(long id, LocalStore.Use use) throws IOException {
-    Entry known = take(id);
-    Entry entry = known != null ? known : load(id);
-    return new LocalStore.OpenCopy(
-        entry.path,
-        entry.file,
-        entry.index,
-        () -> {
-          release(entry);
-          use.close();
-        });
+  LocalStore.Runs read(Uses uses, Runnable failed) {
+    return new Reading(uses, failed);
   }
 
   /** For a copy whose file is to go, or may have changed. Those who read it can finish. */
@@ -91,7 +125,8 @@ final class OpenRuns {
     FileChannel file = FileChannel.open(path);
     Entry entry;
     try {
-      entry = new Entry(path, file, ObjectIndex.read(id, ByteSource.of(file), file.size()));
+      ObjectIndex index = ObjectIndex.read(id, ByteSource.of(file), file.size());
+      entry = new Entry(new LocalStore.OpenRun(path, file, index));
     } catch (IOException | RuntimeException e) {
       file.close();
       throw e;
@@ -103,7 +138,7 @@ final class OpenRuns {
   private synchronized @Nullable Entry take(long id) {
     Entry entry = entries.get(id);
     if (entry != null) {
-      entry.users++;
+      entry.users.incrementAndGet();
       entry.usedInRound = round;
     }
     return entry;
@@ -112,16 +147,16 @@ final class OpenRuns {
   /** Returns those that had to make room. */
   private synchronized List<Entry> add(long id, Entry entry) {
     if (entries.putIfAbsent(id, entry) == null) {
-      entry.users++;
+      entry.users.incrementAndGet();
       entry.usedInRound = round;
-      sections += entry.index.sections();
+      sections += entry.run.index().sections();
     }
     return trim(Long.MIN_VALUE);
   }
 
   private synchronized @Nullable Entry remove(long id) {
     Entry entry = entries.remove(id);
-    sections -= entry == null ? 0 : entry.index.sections();
+    sections -= entry == null ? 0 : entry.run.index().sections();
     return entry;
   }
 
@@ -135,20 +170,18 @@ final class OpenRuns {
         break;
       }
       oldest.remove();
-      sections -= entry.index.sections();
+      sections -= entry.run.index().sections();
       spent.add(entry);
     }
     return spent;
   }
 
   private void release(Entry entry) {
-    synchronized (this) {
-      if (--entry.users > 0) {
-        return;
-      }
+    if (entry.users.decrementAndGet() > 0) {
+      return;
     }
     try {
-      entry.file.close();
+      entry.run.file().close();
     } catch (IOException _) {
       // It was only read.
     }

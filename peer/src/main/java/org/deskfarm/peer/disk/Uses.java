@@ -8,15 +8,22 @@ import org.deskfarm.transfer.LocalStore;
 
 /** The copies that transfers are reading. One that takes long may be waiting for a hung disk. */
 final class Uses {
-  private final class Use implements LocalStore.Use {
-    final long id;
-    final Runnable failed;
-    final long look = looks;
-    boolean named;
+  final class Use implements LocalStore.Use {
+    private final Runnable failed;
+    private volatile long id;
+
+    /** The look after which it began. Once it has been named, none. */
+    private volatile long look = looks;
 
     Use(long id, Runnable failed) {
       this.id = id;
       this.failed = failed;
+    }
+
+    /** Its reader has gone on to another copy. */
+    void moveTo(long next) {
+      look = looks;
+      id = next;
     }
 
     @Override
@@ -28,9 +35,9 @@ final class Uses {
   }
 
   private final SequencedSet<Use> open = new LinkedHashSet<>();
-  private long looks;
+  private volatile long looks;
 
-  synchronized LocalStore.Use begin(long id, Runnable failed) {
+  synchronized Use begin(long id, Runnable failed) {
     var use = new Use(id, failed);
     open.add(use);
     return use;
@@ -38,10 +45,11 @@ final class Uses {
 
   /** The oldest use, if it was open at the last look too. Each is named once. */
   synchronized OptionalLong takeLasting() {
-    long last = looks++;
+    long last = looks;
+    looks = last + 1;
     for (Use use : open) {
-      if (!use.named && use.look < last) {
-        use.named = true;
+      if (use.look < last) {
+        use.look = Long.MAX_VALUE;
         return OptionalLong.of(use.id);
       }
     }
