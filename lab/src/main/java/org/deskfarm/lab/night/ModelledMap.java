@@ -38,7 +38,7 @@ final class ModelledMap extends TaskRun {
       bytes =
           sample && !order.getName().getCheck() ? Math.min(bytes, SAMPLED_BYTES_PER_SPLIT) : bytes;
       inputBytes += bytes;
-      if (pc.disk.holds(chunk.getObject().getId())) {
+      if (pc.machineHolds(chunk.getObject().getId())) {
         localBytes += bytes;
       } else {
         lacking.add(chunk.getObject().getId());

@@ -2,6 +2,7 @@ package org.deskfarm.lab.night;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -46,6 +47,9 @@ final class NightPc extends ModelPc {
   /** It has the leader's seat. */
   boolean leads;
 
+  /** The peers of its machine, with itself. */
+  private final List<NightPc> machine;
+
   private final Site site;
   private final boolean alone;
   private long sendingUntil;
@@ -69,6 +73,7 @@ final class NightPc extends ModelPc {
     int sharers = hardware.hosting().peersPerMachine();
     alone = sharers == 1;
     if (hardware.machineOf(number) == number) {
+      machine = new ArrayList<>();
       cores = site.flows.newResource(sharers * hardware.processor().cores());
       drive = site.flows.newResource((double) sharers * hardware.diskBytesPerSecond());
       reads =
@@ -77,10 +82,12 @@ final class NightPc extends ModelPc {
               : drive;
     } else {
       NightPc first = site.pcs.get(hardware.machineOf(number));
+      machine = first.machine;
       cores = first.cores;
       drive = first.drive;
       reads = first.reads;
     }
+    machine.add(this);
     running = alone ? cores : site.flows.newResource(hardware.processor().slots());
     portIn = site.flows.newResource(hardware.portBytesPerSecond());
     portOut = site.flows.newResource(hardware.portBytesPerSecond());
@@ -89,6 +96,11 @@ final class NightPc extends ModelPc {
 
   static NightPc of(Station station) {
     return (NightPc) requireNonNull(station.pc);
+  }
+
+  /** Peers that share a machine read each other's files. */
+  boolean machineHolds(long object) {
+    return machine.stream().anyMatch(pc -> pc.awake() && pc.disk.holds(object));
   }
 
   boolean couldWork() {
