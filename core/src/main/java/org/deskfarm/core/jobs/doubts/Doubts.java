@@ -73,7 +73,6 @@ public final class Doubts {
         doubted.shorterOn = pc;
         return Verdict.NEEDS_SECOND_PC;
       }
-      open.remove(Tasks.key(task));
       return Verdict.COUNTS;
     }
     Kind kind = kindOf(task);
@@ -90,6 +89,11 @@ public final class Doubts {
       failure = words(kind, doubted.pcs);
     }
     return Verdict.PC_LEAVES;
+  }
+
+  /** An output that counts may yet be refused by the log, so its task is doubted until now. */
+  public void won(TaskName task) {
+    open.remove(Tasks.key(task));
   }
 
   /** The PC that can't be given this task, since its output of it awaits a second PC's. */

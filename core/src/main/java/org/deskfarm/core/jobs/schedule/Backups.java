@@ -17,7 +17,6 @@ import org.deskfarm.core.jobs.layout.Bands;
 import org.deskfarm.core.jobs.layout.Crossings;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
-import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
 import org.jspecify.annotations.Nullable;
 
@@ -103,18 +102,18 @@ final class Backups {
         || attempt.stuck(context.now());
   }
 
-  /** Whether this was the backup of an attempt that is still at work, which then gets no other. */
+  /**
+   * Whether this was the first failed backup of an attempt that is still at work. That then gets no
+   * other, unless it is stuck.
+   */
   boolean failed(Attempt backup, Collection<Attempt> attempts) {
     List<Attempt> earlier =
         attempts.stream()
             .filter(each -> each.id < backup.id && !each.task.getSample())
-            // One that is still fetching holds nothing that the backup could have lacked.
-            .filter(each -> each.stage != Stage.FETCHING)
             .filter(each -> Tasks.overlap(each.task, backup.task))
             .toList();
-    earlier.forEach(each -> unrivalled.add(each.id));
     stragglers.removeAll(earlier);
-    return !earlier.isEmpty();
+    return unrivalled.addAll(earlier.stream().map(each -> each.id).toList());
   }
 
   /** The late maps that are to be given up instead. */

@@ -79,7 +79,8 @@ final class FailureClassifier {
 
   /**
    * @param contested a rival is still at work on the task
-   * @param endBackups if that rival began earlier, it gets no more backups, and this is true
+   * @param endBackups if that rival began earlier, it gets no more backups, and this is true the
+   *     first time
    */
   Verdict weigh(Attempt attempt, TaskResult result, boolean contested, BooleanSupplier endBackups) {
     int task = Tasks.key(attempt.task);

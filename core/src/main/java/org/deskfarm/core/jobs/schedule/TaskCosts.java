@@ -30,6 +30,12 @@ final class TaskCosts {
   /** Each failure brings the job's end nearer, so it makes a better peer worth a longer wait. */
   private static final int WAIT_GROWTH_PER_FAILURE = 3;
 
+  /**
+   * A job that bears more failures than this is in no danger from one, and its last try waits
+   * apart.
+   */
+  private static final int MOST_GROWTHS = 3;
+
   private static final long LONGEST_WAIT_MILLIS = Timing.NAP_MILLIS;
 
   private final LoggedJob job;
@@ -108,10 +114,10 @@ final class TaskCosts {
     long now = context.now();
     double grown =
         WARM_WAIT_MILLIS
-            * StrictMath.pow(WAIT_GROWTH_PER_FAILURE, blocklist.strikes(Tasks.key(task)));
-    boolean patient =
-        blocklist.banned(worker.name(), now)
-            || waitedMillis(task) < Math.min(grown, LONGEST_WAIT_MILLIS);
+            * StrictMath.pow(
+                WAIT_GROWTH_PER_FAILURE,
+                Math.min(MOST_GROWTHS, blocklist.strikes(Tasks.key(task))));
+    boolean patient = blocklist.banned(worker.name(), now) || waitedMillis(task) < grown;
     return context.eligible.of(job).stream()
         .filter(hasFailed(task) ? _ -> true : onDuty)
         .allMatch(any -> cost(any, task) >= cost || (!patient && occupied(any, now)));

@@ -55,6 +55,17 @@ class DoubtsTest {
     assertThat(judge("b", output(200))).isEqualTo(COUNTS);
   }
 
+  @Test
+  void anOutputThatCountsEndsNoDoubtUntilItHasWon() {
+    judge("a", output(200, "logger: not found"));
+    assertThat(judge("b", output(200))).isEqualTo(COUNTS);
+    assertThat(judge("c", output(0))).isEqualTo(NEEDS_SECOND_PC);
+
+    doubts.won(TASK);
+    assertThat(doubts.ruledOut(TASK)).isNull();
+    assertThat(doubts.obstacle()).isEmpty();
+  }
+
   private Verdict judge(String pc, TaskResult result) {
     doubts.given(TASK, pc);
     return doubts.judge(TASK, pc, result);
