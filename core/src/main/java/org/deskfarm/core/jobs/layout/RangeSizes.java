@@ -3,7 +3,6 @@ package org.deskfarm.core.jobs.layout;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Shuffle;
-import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.MapOutput;
 
@@ -14,6 +13,9 @@ public final class RangeSizes {
 
   private static final int SIZES_PER_LATER_MAP = 100;
   private static final int LARGE_SAMPLE_MAPS = 1_000;
+
+  /** These all report, so that every band soon has its sizes. */
+  private static final int FIRST_MAPS = 32;
 
   private final LoggedJob job;
   private final LongArrayList seen = new LongArrayList();
@@ -28,17 +30,20 @@ public final class RangeSizes {
   /** Whether the map that is about to start should report its sections' sizes. */
   public boolean measuresNextMap() {
     int sizes = maps < LARGE_SAMPLE_MAPS ? SIZES_PER_MAP : SIZES_PER_LATER_MAP;
-    return maps++ % Math.max(1, job.shuffle.ranges().count() / sizes) == 0
-        || Tasks.bands(job.shuffle.allBands()).anyMatch(band -> seenInBand[band] == 0);
+    return maps++ % Math.max(1, job.shuffle.ranges().count() / sizes) == 0 || maps <= FIRST_MAPS;
   }
 
   public void add(MapOutput run) {
     int first = job.shuffle.bands().get(run.getBand()).getFirstRange();
     seen.size(job.shuffle.ranges().count());
-    for (int section = 0; section < run.getSectionBytesCount(); section++) {
-      seen.set(first + section, seen.getLong(first + section) + run.getSectionBytes(section));
-      seenInBand[run.getBand()] += run.getSectionBytes(section);
+    long[] sizes = seen.elements();
+    long all = 0;
+    for (int section = 0, count = run.getSectionBytesCount(); section < count; section++) {
+      long bytes = run.getSectionBytes(section);
+      sizes[first + section] += bytes;
+      all += bytes;
     }
+    seenInBand[run.getBand()] += all;
   }
 
   /** What the maps that have won so far hold of it. */

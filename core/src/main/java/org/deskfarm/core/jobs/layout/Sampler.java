@@ -1,6 +1,5 @@
 package org.deskfarm.core.jobs.layout;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -88,8 +87,8 @@ public final class Sampler {
 
   /** A task of splits that the peer holds if {@code local}, and otherwise of any. */
   public @Nullable TaskName next(WorkerState worker, Backlog backlog, boolean local) {
-    IntList held = local ? index.near(worker, backlog) : IntList.of();
-    int choices = local ? held.size() : job.splits.count();
+    int[] held = local && hasWork() ? index.near(worker, backlog) : new int[0];
+    int choices = local ? held.length : job.splits.count();
     if (!hasWork() || choices == 0) {
       return null;
     }
@@ -97,7 +96,7 @@ public final class Sampler {
     var splits = new TreeSet<Integer>();
     for (int draws = 0; draws < MOST_DRAWS && splits.size() < wanted; draws++) {
       int choice = context.loop.random().nextInt(choices);
-      int split = local ? held.getInt(choice) : choice;
+      int split = local ? held[choice] : choice;
       if (!drawn.contains(split) && index.readable(split)) {
         splits.add(split);
       }

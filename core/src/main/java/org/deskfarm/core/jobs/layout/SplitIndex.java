@@ -5,9 +5,9 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,11 +35,15 @@ public final class SplitIndex {
   private static final int READABLE = COUNTED << 1;
 
   /**
-   * In a peer's list, the bits above these count its rivals: the split's other holders on the same
-   * floor, or in a storm on any.
+   * In a peer's list, the bits above these rank a split. First come those that one or two
+   * departures would leave to be rebuilt, and then those with the fewest other holders on the
+   * peer's floor.
    */
   private static final int SPLIT_BITS = 29;
 
+  private static final int SPLIT_MASK = (1 << SPLIT_BITS) - 1;
+
+  private static final int SCARCE_HOLDERS = 2;
   private static final int MOST_RIVALS = 3;
 
   /** Passing a split that isn't pending costs this much less than looking one up. */
@@ -131,7 +135,8 @@ public final class SplitIndex {
 
   /** Looks up at most {@code budget} splits, and returns how many it did. */
   public int survey(Backlog backlog, int budget) {
-    if (cursor == 0 && !stale && context.now() - surveyedAt < RESURVEY_MILLIS) {
+    if ((cursor == 0 && !stale && context.now() - surveyedAt < RESURVEY_MILLIS)
+        || (complete() && backlog.isEmpty() && stranded.isEmpty() && count(_ -> true) == 0)) {
       return 0;
     }
     stale &= cursor > 0;
@@ -170,9 +175,12 @@ public final class SplitIndex {
 
   /** Those of these splits that are no longer pending stop counting. */
   public void taken(TaskName task, Backlog backlog) {
-    task.getSplitsList().stream()
-        .filter(split -> backlog.pending(split) == 0)
-        .forEach(this::uncount);
+    for (int i = 0; i < task.getSplitsCount(); i++) {
+      int split = task.getSplits(i);
+      if (backlog.pending(split) == 0) {
+        uncount(split);
+      }
+    }
   }
 
   /** The zones that have the split, or -1 if it can't be read or has yet to be looked up. */
@@ -189,23 +197,29 @@ public final class SplitIndex {
     return count;
   }
 
-  /**
-   * Some pending splits that a peer holds, and after them some that its machine does. In a storm,
-   * those that are closest to needing a rebuild come first, whichever peer has them.
-   */
-  public IntList near(WorkerState worker, Backlog backlog) {
-    IntList near = entriesOf(worker.name(), backlog);
-    List<WorkerState> neighbours = context.sharing.neighbours(worker);
-    for (WorkerState neighbour : neighbours) {
-      if (near.size() < ENOUGH_NEAR && !neighbour.session.quiet(context.now())) {
-        near.addAll(entriesOf(neighbour.name(), backlog));
+  /** Some pending splits that a peer or its machine holds, the scarcest first. */
+  public int[] near(WorkerState worker, Backlog backlog) {
+    var entries = new IntArrayList();
+    addEntriesOf(worker.name(), backlog, entries);
+    int own = entries.size();
+    for (WorkerState neighbour : context.sharing.neighbours(worker)) {
+      if (entries.size() < ENOUGH_NEAR && !neighbour.session.quiet(context.now())) {
+        addEntriesOf(neighbour.name(), backlog, entries);
       }
     }
-    if (context.store.storming()) {
-      near.unstableSort(null);
+    int[] near = entries.toIntArray();
+    boolean several = near.length > own;
+    if (several) {
+      Arrays.sort(near);
     }
-    near.replaceAll(SplitIndex::split);
-    return neighbours.isEmpty() ? near : new IntArrayList(new IntLinkedOpenHashSet(near));
+    int count = 0;
+    for (int entry : near) {
+      // A split has one rank on one floor, so its entries are side by side.
+      if (!several || count == 0 || near[count - 1] != (entry & SPLIT_MASK)) {
+        near[count++] = entry & SPLIT_MASK;
+      }
+    }
+    return count == near.length ? near : Arrays.copyOf(near, count);
   }
 
   /** False if {@link #near} is sure to find none in the latest round. Far quicker than that. */
@@ -223,14 +237,16 @@ public final class SplitIndex {
 
     long bytes = 0;
     for (int split : splits) {
-      List<Session> known = checked.get(split);
-      bytes +=
-          anyOnMachineOf(known == null ? holders(split) : known, worker)
-              ? job.splits.bytes(split)
-              : 0;
+      bytes += anyOnMachineOf(holdersAsChecked(split), worker) ? job.splits.bytes(split) : 0;
     }
     checked.clear();
     return bytes;
+  }
+
+  /** Saves a second look at a split of the map that is being made up. */
+  public List<Session> holdersAsChecked(int split) {
+    List<Session> known = checked.get(split);
+    return known == null ? holders(split) : known;
   }
 
   public boolean onMachineOf(int split, WorkerState worker) {
@@ -249,26 +265,26 @@ public final class SplitIndex {
     return false;
   }
 
-  /** Some pending splits of a peer's list, each with its count of rivals, the fewest first. */
-  private IntList entriesOf(String peer, Backlog backlog) {
+  /** Some pending splits of a peer's list, each with its rank, in order. */
+  private void addEntriesOf(String peer, Backlog backlog, IntArrayList to) {
     // A peer that has come since the last round needn't wait for this one to end.
     Round round = current.held.containsKey(peer) ? current : next;
     IntArrayList listed = round.held.getOrDefault(peer, new IntArrayList());
     if (round.sorted.add(peer)) {
       listed.unstableSort(null);
     }
-    IntList pending = new IntArrayList();
+    int[] all = listed.elements();
+    int size = listed.size();
     int seen = 0;
-    for (; seen < listed.size() && pending.size() < MOST_HELD; seen++) {
-      int entry = listed.getInt(seen);
-      if (backlog.pending(split(entry)) != 0) {
-        listed.set(pending.size(), entry);
-        pending.add(entry);
+    int pending = 0;
+    for (; seen < size && pending < MOST_HELD; seen++) {
+      if (backlog.pending(all[seen] & SPLIT_MASK) != 0) {
+        all[pending++] = all[seen];
       }
     }
-    listed.removeElements(pending.size(), seen);
+    listed.removeElements(pending, seen);
+    to.addElements(to.size(), all, 0, pending);
     context.splitsPassed += seen;
-    return pending;
   }
 
   /** How many splits can be neither read nor rebuilt. */
@@ -299,8 +315,8 @@ public final class SplitIndex {
     }
     checked.put(split, holders);
     int reach = 0;
-    for (Session holder : holders) {
-      reach |= zones.bit(holder.floor());
+    for (int i = 0, count = holders.size(); i < count; i++) {
+      reach |= zones.bit(holders.get(i).floor());
     }
     note(split, reach, (reach != 0 && job.splits.selfContained(split)) || readable(split));
     return reach(split);
@@ -323,15 +339,17 @@ public final class SplitIndex {
   }
 
   private void enter(int split, Round round) {
-    List<Session> holders = holders(split);
-    boolean storm = context.store.storming();
+    Session[] holders = holders(split).toArray(new Session[0]);
     int reach = 0;
-    for (int i = 0; i < holders.size(); i++) {
-      Session peer = holders.get(i);
+    for (Session peer : holders) {
       int rivals = -1;
-      for (int other = 0; other < holders.size(); other++) {
-        rivals += storm || peer.sharesFloorWith(holders.get(other)) ? 1 : 0;
+      for (Session other : holders) {
+        rivals += peer.sharesFloorWith(other) ? 1 : 0;
       }
+      int rank =
+          holders.length <= SCARCE_HOLDERS
+              ? holders.length - SCARCE_HOLDERS - 1
+              : Math.min(rivals, MOST_RIVALS);
       Holder holder = round.holders.get(peer);
       if (holder == null) {
         holder =
@@ -340,7 +358,7 @@ public final class SplitIndex {
                 round.held.computeIfAbsent(peer.name(), _ -> new IntArrayList()));
         round.holders.put(peer, holder);
       }
-      holder.held.add(Math.min(rivals, MOST_RIVALS) << SPLIT_BITS | split);
+      holder.held.add(rank << SPLIT_BITS | split);
       reach |= holder.zone;
     }
     // Only a split that has given trouble is worth the look at the other chunks that it needs.
@@ -364,9 +382,5 @@ public final class SplitIndex {
       entries[split] &= (short) ~COUNTED;
       countByReach.addTo(reach(split), -1);
     }
-  }
-
-  private static int split(int entry) {
-    return entry & ((1 << SPLIT_BITS) - 1);
   }
 }

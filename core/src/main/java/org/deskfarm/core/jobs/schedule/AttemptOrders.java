@@ -93,6 +93,10 @@ final class AttemptOrders {
   private List<Long> input(TaskName map) {
     Set<Long> objects = new LinkedHashSet<>();
     for (int split : map.getSplitsList()) {
+      if (job.splits.selfContained(split)) {
+        objects.add(job.splits.object(split));
+        continue;
+      }
       for (Chunk chunk : job.splits.chunks(split)) {
         objects.add(chunk.getObject().getId());
       }

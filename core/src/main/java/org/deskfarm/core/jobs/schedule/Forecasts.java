@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Forecasts {
   private static final long LEAST_GAP_MILLIS = 250;
 
-  /** An update looks at every attempt, so a large office makes fewer. */
+  /** An update looks at every attempt and range, so a large office or job has fewer. */
   private static final int SLOTS_PER_GAP_MILLI = 4;
 
   private static final long TALLY_MILLIS = 5_000;
@@ -71,7 +71,9 @@ public final class Forecasts {
   public void tick() {
     long now = context.now();
     long passed = now - updatedAt;
-    if (passed < Math.max(LEAST_GAP_MILLIS, context.slots() / SLOTS_PER_GAP_MILLI)) {
+    int ranges = entries.keySet().stream().mapToInt(run -> run.job.winners.reduceTasks()).sum();
+    if (passed
+        < Math.max(LEAST_GAP_MILLIS, Math.max(context.slots(), ranges / 2) / SLOTS_PER_GAP_MILLI)) {
       return;
     }
     updatedAt = now;

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JobCommit {
   private static final long STALL_MILLIS = 3_000;
+  private static final int PARTS_PER_MILLI = 2;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -29,6 +30,7 @@ final class JobCommit {
   private long taggedObjects;
 
   private boolean logging;
+  private long lookAgainAt;
 
   JobCommit(
       LoggedJob job,
@@ -43,10 +45,17 @@ final class JobCommit {
 
   /** The log counts the copies of absent PCs too, so only the leader knows what can be read. */
   void advance() {
-    if (!job.winners.complete()
-        || !exchange.partsInReach()
-        || logging
-        || (tags != null && !tags.isOver())
+    if (!job.winners.complete() || logging) {
+      return;
+    }
+    boolean tagging = tags != null && !tags.isOver();
+    // Its tags may be waiting for a part that is lost, which is slow to find out.
+    if (tagging && context.now() < lookAgainAt) {
+      return;
+    }
+    lookAgainAt = context.now() + job.winners.parts().size() / PARTS_PER_MILLI;
+    if (!exchange.partsInReach()
+        || tagging
         || !job.ready()
         || job.history.state() != JobState.RUNNING) {
       return;

@@ -141,6 +141,7 @@ final class MapPlanner {
       return;
     }
     IntSet own = new IntOpenHashSet(held);
+    var judge = new Judge(offer, outlook);
     var _ =
         search.anywhere(
             outlook,
@@ -150,10 +151,8 @@ final class MapPlanner {
               int seen = 0;
               for (; seen < candidates.size() && held.size() < own.size() + lacking; seen++) {
                 int split = candidates.getInt(seen);
-                if (!own.contains(split)
-                    && offer
-                        .of(0)
-                        .equals(outlook.offer(bands, index.reach(split), backlog.pending(split)))) {
+                if (judge.accepts(index.reach(split), backlog.pending(split))
+                    && !own.contains(split)) {
                   held.add(split);
                 }
               }
@@ -336,14 +335,17 @@ final class MapPlanner {
           Math.min(
               candidates.size(),
               offer.reason() == Reason.REBUILD ? MOST_REBUILD_TRIES : Integer.MAX_VALUE);
+      var judge = new Judge(offer, outlook);
       var splits = new TreeSet<Integer>();
       int seen = 0;
       for (; seen < tries; seen++) {
         int split = candidates.getInt(seen);
-        if (!splits.isEmpty() && full(splits, split, room, backlog)) {
+        if (backlog.pending(split) == 0) {
+          continue;
+        } else if (!splits.isEmpty() && full(splits, split, room, backlog)) {
           break;
         }
-        if (stillOffered(split, offer, worker, outlook, backlog) && splits.add(split)) {
+        if (stillOffered(split, judge, worker, backlog) && splits.add(split)) {
           if (job.spec.getReducers() == 0 && !job.spec.getProgram().hasStage()) {
             return name(neighbours(split, room, backlog), offer);
           }
@@ -367,13 +369,34 @@ final class MapPlanner {
     return plentiful(backlog, least) ? Math.min(room, least) / TOP_UP_PART : 0;
   }
 
-  private boolean stillOffered(
-      int split, MapOffer offer, WorkerState worker, ZoneOutlook outlook, Backlog backlog) {
-    return backlog.pending(split) != 0
-        && offer.of(0).equals(outlook.offer(bands, index.check(split), backlog.pending(split)))
-        && (offer.reason().rebuilds()
-            ? suitsRebuilding(zones.of(worker), split, offer)
-            : readsSoon(worker, split, outlook, backlog));
+  private boolean stillOffered(int split, Judge judge, WorkerState worker, Backlog backlog) {
+    return judge.accepts(index.check(split), backlog.pending(split))
+        && (judge.offer.reason().rebuilds()
+            ? suitsRebuilding(zones.of(worker), split, judge.offer)
+            : readsSoon(worker, split, judge.outlook, backlog));
+  }
+
+  /** Tells whether splits get one offer. Most are just like the one before. */
+  private final class Judge {
+    final MapOffer offer;
+    final ZoneOutlook outlook;
+    private int lastReach;
+    private int lastPending;
+    private boolean accepted;
+
+    Judge(MapOffer offer, ZoneOutlook outlook) {
+      this.offer = offer.of(0);
+      this.outlook = outlook;
+    }
+
+    boolean accepts(int reach, int pending) {
+      if (reach != lastReach || pending != lastPending) {
+        lastReach = reach;
+        lastPending = pending;
+        accepted = offer.equals(outlook.offer(bands, reach, pending));
+      }
+      return accepted;
+    }
   }
 
   /**
@@ -384,7 +407,7 @@ final class MapPlanner {
     if (!wasFarFromItsEnd || (reach & outlook.zone()) == 0 || reach == outlook.zone()) {
       return true;
     }
-    List<Session> holders = index.holders(split);
+    List<Session> holders = index.holdersAsChecked(split);
     if (holders.isEmpty() || holders.contains(worker.session)) {
       return true;
     }

@@ -2,8 +2,7 @@ package org.deskfarm.core.jobs.schedule;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,6 +33,9 @@ final class SplitSearch {
 
   /** So few cost less to look at than to remember. */
   private static final int FEW_SPLITS = 200;
+
+  /** A prime. */
+  private static final int KINDS_REMEMBERED = 251;
 
   /** Makes something of splits that are sorted by offer, best first, or null. */
   interface Choice<T> extends Function<NavigableMap<MapOffer, IntList>, @Nullable T> {}
@@ -91,15 +93,15 @@ final class SplitSearch {
         || !look.outlook.equals(outlook)
         || look.at != context.now()
         || count(look.offers) < look.renewBelow) {
-      IntList near = index.near(worker, backlog);
-      var offers = sort(near, outlook, backlog);
+      int[] near = index.near(worker, backlog);
+      var offers = sort(near, near.length, outlook, backlog);
       look =
           new Look(
               worker,
               outlook,
               context.now(),
               offers,
-              near.size() < MOST_SPLITS ? 0 : count(offers) * 3 / 4);
+              near.length < MOST_SPLITS ? 0 : count(offers) / 2);
       lastLook = look;
     }
     look.offers.values().removeIf(IntList::isEmpty);
@@ -120,36 +122,42 @@ final class SplitSearch {
 
   /** Searches take turns through a long backlog. */
   private Found search(ZoneOutlook outlook, Backlog backlog) {
-    IntList some = new IntArrayList();
+    int[] some = new int[Math.min(SEARCH, job.splits.count())];
+    int count = 0;
     int split = backlog.next(cursor) < 0 ? backlog.next(0) : backlog.next(cursor);
-    for (; split >= 0 && some.size() < SEARCH; split = backlog.next(split + 1)) {
-      some.add(split);
+    for (; split >= 0 && count < some.length; split = backlog.next(split + 1)) {
+      some[count++] = split;
     }
     cursor = Math.max(0, split);
-    long millis = some.size() > FEW_SPLITS ? some.size() / SPLITS_PER_MILLI : 0;
-    return new Found(sort(some, outlook, backlog), context.now() + millis);
+    long millis = count > FEW_SPLITS ? count / SPLITS_PER_MILLI : 0;
+    return new Found(sort(some, count, outlook, backlog), context.now() + millis);
   }
 
   private NavigableMap<MapOffer, IntList> sort(
-      IntList splits, ZoneOutlook outlook, Backlog backlog) {
+      int[] splits, int count, ZoneOutlook outlook, Backlog backlog) {
     NavigableMap<MapOffer, IntList> offers = new TreeMap<>();
-    // Splits with the same cohort, reach and pending bands get the same offer.
-    Long2ObjectMap<IntList> alike = new Long2ObjectOpenHashMap<>();
-    for (int i = 0; i < splits.size(); i++) {
-      int split = splits.getInt(i);
-      long cohort = job.kept.cohort(split);
-      long place = (cohort << (JobZones.BITS + 1)) + index.reach(split);
-      long kind = place << Shuffle.MOST_BANDS | backlog.pending(split);
-      IntList list = alike.get(kind);
-      if (list == null) {
-        MapOffer offer = outlook.offer(bands, index.reach(split), backlog.pending(split));
-        list =
+    // Splits with the same cohort, reach and pending bands get the same offer. Such kinds are few.
+    long[] kinds = new long[KINDS_REMEMBERED];
+    Arrays.fill(kinds, Long.MIN_VALUE);
+    @Nullable IntList[] lists = new IntList[KINDS_REMEMBERED];
+    boolean cohorts = job.kept.active();
+    for (int i = 0; i < count; i++) {
+      int split = splits[i];
+      long cohort = cohorts ? job.kept.cohort(split) : 0;
+      int reach = index.reach(split);
+      int pending = backlog.pending(split);
+      long kind = ((cohort << (JobZones.BITS + 1)) + reach) << Shuffle.MOST_BANDS | pending;
+      int slot = (int) (kind % KINDS_REMEMBERED + KINDS_REMEMBERED) % KINDS_REMEMBERED;
+      if (kinds[slot] != kind) {
+        kinds[slot] = kind;
+        MapOffer offer = outlook.offer(bands, reach, pending);
+        lists[slot] =
             offer == null
-                ? new IntArrayList()
+                ? null
                 : offers.computeIfAbsent(offer.of(cohort), _ -> new IntArrayList());
-        alike.put(kind, list);
       }
-      if (list.size() < MOST_SPLITS) {
+      IntList list = lists[slot];
+      if (list != null) {
         list.add(split);
       }
     }

@@ -58,12 +58,13 @@ public final class JobInput {
   private int lastFile;
 
   /**
-   * The splits whose sizes were last asked for, each plus one, and those sizes. A map's lie all
-   * over memory, and each is asked for several times as it is dealt.
+   * The splits whose sizes were last asked for, each plus one, with their sizes and objects. A
+   * map's lie all over memory, and each is asked for several times as it is dealt.
    */
   private final int[] sized;
 
   private final long[] sizes;
+  private final long[] objects;
 
   /** By file, what all the splits of a long one have in common, if each reads only its chunk. */
   private final Int2ObjectMap<Split> alike = new Int2ObjectOpenHashMap<>();
@@ -93,6 +94,7 @@ public final class JobInput {
     }
     sized = new int[Math.clamp(exactCount, 1, SIZES_KEPT)];
     sizes = new long[sized.length];
+    objects = new long[sized.length];
   }
 
   public FileList files() {
@@ -146,7 +148,9 @@ public final class JobInput {
       bytes +=
           each.to - each.from == fileStarts.length(each.file)
               ? files.manifest(each.file).size()
-              : IntStream.range(each.from, each.to).mapToLong(i -> bytes(map.getSplits(i))).sum();
+              : IntStream.range(each.from, each.to)
+                  .mapToLong(i -> bytes(place(each.file, map.getSplits(i))))
+                  .sum();
     }
     return bytes;
   }
@@ -166,7 +170,11 @@ public final class JobInput {
     }
     int slot = split % sized.length;
     if (sized[slot] != split + 1) {
-      sizes[slot] = bytes(place(split));
+      Place place = place(split);
+      PackedManifest file = files.manifest(place.file);
+      Chunk own = file.chunkCount() == 0 ? Chunk.getDefaultInstance() : file.chunk(place.chunk);
+      sizes[slot] = file.hasTail() || whole(file) ? bytes(place) : own.getLength() / place.slices;
+      objects[slot] = own.getObject().getId();
       sized[slot] = split + 1;
     }
     return sizes[slot];
@@ -188,6 +196,8 @@ public final class JobInput {
   public long object(int split) {
     if (generators > 0) {
       return 0;
+    } else if (sized[split % sized.length] == split + 1) {
+      return objects[split % sized.length];
     }
     Place place = place(split);
     PackedManifest file = files.manifest(place.file);
@@ -276,7 +286,10 @@ public final class JobInput {
   }
 
   private Place place(int split) {
-    int file = file(split);
+    return place(file(split), split);
+  }
+
+  private Place place(int file, int split) {
     int inFile = split - fileStarts.get(file);
     if (!mapsByFile.isEmpty() && whole(files.manifest(file))) {
       return new Place(file, 0, inFile, fileStarts.length(file));

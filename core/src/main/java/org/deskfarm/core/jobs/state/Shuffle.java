@@ -71,11 +71,11 @@ public final class Shuffle {
   }
 
   public Band bandOf(int range) {
-    Band found = bands.getFirst();
-    for (Band band : bands) {
-      found = band.getFirstRange() <= range ? band : found;
+    int band = bands.size() - 1;
+    while (band > 0 && bands.get(band).getFirstRange() > range) {
+      band--;
     }
-    return found;
+    return bands.get(band);
   }
 
   /** Each band's floor. Empty if the job's one band is on all floors. */

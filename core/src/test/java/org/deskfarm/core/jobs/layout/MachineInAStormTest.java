@@ -36,8 +36,6 @@ class MachineInAStormTest extends OnAJobLog {
     holders.put(job.splits.object(1), List.of(second, far));
     holders.put(job.splits.object(2), List.of(third));
 
-    assertThat(offeredToTheFirst(job)).containsExactly(0, 1, 2);
-    storm = true;
     assertThat(offeredToTheFirst(job)).containsExactly(2, 1, 0);
   }
 
@@ -58,7 +56,7 @@ class MachineInAStormTest extends OnAJobLog {
     assertThat(isCalledUp(third)).isTrue();
   }
 
-  private List<Integer> offeredToTheFirst(LoggedJob job) {
+  private int[] offeredToTheFirst(LoggedJob job) {
     var index = new SplitIndex(job, context);
     var backlog = new Backlog(job);
     index.survey(backlog, 100);
