@@ -179,6 +179,19 @@ public final class Attempt {
     return Math.max(0, movedBytes - fetchedBytes);
   }
 
+  /**
+   * Until it has computed, if that was to take {@code wholeMillis}. One that is overdue is late.
+   */
+  public double millisLeft(double wholeMillis, long now) {
+    if (stage != Stage.COMPUTING) {
+      return (1 - computed()) * wholeMillis;
+    }
+    double spent = (double) rate.spentMillis(now);
+    return spent <= wholeMillis
+        ? wholeMillis - spent
+        : fraction > 0 ? spent * (1 - fraction) / fraction : spent;
+  }
+
   /** How much of its computing is done, from 0 to 1. */
   public double computed() {
     return switch (stage) {

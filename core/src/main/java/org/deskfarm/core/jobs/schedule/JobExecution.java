@@ -103,6 +103,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   @Override
   public void entered(Winner winner) {
     planner.changed(winner.getTask());
+    planner.doubts.won(winner.getTask());
     exchange.entered(winner);
   }
 
@@ -349,7 +350,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
         awaitsWokenPcs() || (!context.sessionManager.settled() && now - tickedAt >= PAUSE_MILLIS));
     attempts.takeBackUnlessDone(planner.surplusLeases());
     attempts.discardBegun(each -> each.replaces != 0 && exchange.recovered(each.replaces));
-    attempts.discardBegun(each -> each.overtaken(now));
+    attempts.discardBegun(each -> each.overtaken(now) || planner.reduces.isHeldUp(each));
     Set<TaskName> overlong = planner.sizer.overlong(attempts.all());
     if (!overlong.isEmpty()) {
       attempts.discardAll(each -> overlong.contains(each.task));

@@ -11,7 +11,6 @@ import java.util.function.ToDoubleFunction;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
-import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskTimes;
 import org.jspecify.annotations.Nullable;
 
@@ -188,7 +187,9 @@ final class MapLeases {
     long advancedAt = lease.advancedAt;
     for (Attempt begun : worker.attempts) {
       if (begun.job == job && !begun.task.hasRange()) {
-        millis += Math.min(LEASE_MILLIS, millisLeft(begun, pace(lease), heardAt));
+        millis +=
+            Math.min(
+                LEASE_MILLIS, begun.millisLeft(pace(lease).millis((double) begun.weight), heardAt));
         advancedAt = Math.max(advancedAt, begun.advancedAt);
       }
     }
@@ -197,17 +198,6 @@ final class MapLeases {
         0,
         millis / worker.slots()
             + (double) (still > STANDSTILL_MILLIS ? still : heardAt - context.now()));
-  }
-
-  private static double millisLeft(Attempt begun, Pace pace, long asOf) {
-    double expected = pace.millis((double) begun.weight);
-    if (begun.stage != Stage.COMPUTING) {
-      return (1 - begun.computed()) * expected;
-    }
-    double spent = (double) begun.rate.spentMillis(asOf);
-    return spent <= expected
-        ? expected - spent
-        : begun.fraction > 0 ? spent * (1 - begun.fraction) / begun.fraction : spent;
   }
 
   /** A lease from an earlier leader may be on a peer that this one has yet to measure. */

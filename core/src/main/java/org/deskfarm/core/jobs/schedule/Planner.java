@@ -89,7 +89,8 @@ final class Planner {
   private final LayoutPlanner layouts;
   private final RebuildLimit rebuildLimit;
   private final MapPlanner maps;
-  private final ReducePlanner reduces;
+  final ReducePlanner reduces;
+  private final Paces paces = new Paces();
   final Backups backups;
   private final PeerBlocklist blocklist = new PeerBlocklist();
   final FailureClassifier failures;
@@ -140,7 +141,8 @@ final class Planner {
     leases = new MapLeases(job.id(), context);
     merges = new DueMerges(job);
 
-    reduces = new ReducePlanner(job, context, homes, merges, sizes, costs, speculator, crossings);
+    reduces =
+        new ReducePlanner(job, context, homes, merges, sizes, costs, speculator, crossings, paces);
     backups = new Backups(job, context, bands, crossings, costs, speculator);
     startedAt = context.now();
     progressedAt = startedAt;
@@ -188,6 +190,7 @@ final class Planner {
     leases.left(worker);
     failures.left(worker);
     costs.left(worker);
+    paces.left(worker);
     speculator.peerLeft();
     exchange.left(worker, slackMillis());
   }
@@ -419,7 +422,7 @@ final class Planner {
             || blocklist.anyFailure()
             || purity.anyFailure())
         && (leases.measured(worker)
-            || speculator.reducesAreShort()
+            || (reducing() && reduces.areQueued())
             || worker.load(context.now()) < worker.slots()
             || prefers(worker));
   }
@@ -523,6 +526,7 @@ final class Planner {
     }
     costs.finished(attempt.worker, attempt.task);
     speculator.finished(attempt, done.getTimes());
+    paces.finished(attempt, bytes(attempt), done.getTimes().getRunMillis(), context.slots());
     progressedAt = context.now();
   }
 
@@ -588,7 +592,9 @@ final class Planner {
             small::shuns,
             !backlog.isEmpty(),
             maps.farFromItsEnd(),
-            slackMillis()));
+            slackMillis(),
+            reduces.usualMillis(),
+            paces::slowness));
     claims.review(attempts, lost);
     backups.review(attempts, lost, excused, claims::doubled);
     costs.offer(
@@ -657,6 +663,7 @@ final class Planner {
         worker,
         late ->
             wanted.test(late)
+                && (!late.task.hasRange() || reduces.mayHelp(worker, context.now() - progressedAt))
                 && !worker.name().equals(doubts.ruledOut(late.task))
                 && rebuildLimit.admits(late.task)
                 && (late.replaces != 0 || job.winners.open(late.task))

@@ -22,6 +22,17 @@ final class ReducePlanner {
   /** For reduces this slow, fetching their input again costs little beside waiting for a slot. */
   private static final long SLOW_TASK_MILLIS = 3_000;
 
+  /** Until a reduce has finished. */
+  private static final double GUESSED_BYTES_PER_MILLI = 50_000;
+
+  /** A reduce that has taken this many times as long as was expected, and a moment, is late. */
+  private static final double LATE = 1.5;
+
+  private static final long MOMENT_MILLIS = 300;
+
+  /** A peer that takes this many times as long as most would only hold others' work up. */
+  private static final double PLAINLY_SLOW = 2;
+
   private final LoggedJob job;
   private final SchedulerContext context;
   private final Homes homes;
@@ -30,6 +41,7 @@ final class ReducePlanner {
   private final TaskCosts costs;
   private final Speculator speculator;
   private final Crossings crossings;
+  private final Paces paces;
 
   /** What reduces are fetching from other floors. */
   private long importingBytes;
@@ -45,7 +57,9 @@ final class ReducePlanner {
       RangeSizes sizes,
       TaskCosts costs,
       Speculator speculator,
-      Crossings crossings) {
+      Crossings crossings,
+      Paces paces) {
+    this.paces = paces;
     this.job = job;
     this.context = context;
     this.homes = homes;
@@ -73,6 +87,56 @@ final class ReducePlanner {
     }
   }
 
+  /** About how long a usual peer takes over a usual range. */
+  double usualMillis() {
+    return speculator.reduces.count() > 0
+        ? (double) speculator.reduces.meanMillis()
+        : job.winners.mapped() == 0
+            ? 0
+            : sizes.mean() / job.winners.mapped() / GUESSED_BYTES_PER_MILLI;
+  }
+
+  /** Whether a slot's next reduce is ordered before its last has ended, to save it the wait. */
+  boolean areQueued() {
+    return usualMillis() < SLOW_TASK_MILLIS
+        && (speculator.reduces.count() > 0 || !job.kept.hasBase());
+  }
+
+  /**
+   * Whether this is queued behind a reduce that has proved long, where no other peer could take its
+   * range.
+   */
+  boolean isHeldUp(Attempt attempt) {
+    return attempt.ahead
+        && attempt.task.hasRange()
+        && attempt.stage == Stage.QUEUED
+        && hasReducedFor(attempt.worker, SLOW_TASK_MILLIS);
+  }
+
+  /** A slow peer helps out only when nothing has finished for as long as it would take. */
+  boolean mayHelp(WorkerState worker, long lullMillis) {
+    double slowness = paces.slowness(worker);
+    return slowness < PLAINLY_SLOW || lullMillis >= slowness * usualMillis();
+  }
+
+  private boolean keepsPace(WorkerState home) {
+    return paces.knows(home)
+        && paces.slowness(home) < PLAINLY_SLOW
+        && !hasReducedFor(home, Math.min(SLOW_TASK_MILLIS, LATE * usualMillis() + MOMENT_MILLIS));
+  }
+
+  private boolean hasReducedFor(WorkerState home, double millis) {
+    for (Attempt each : home.attempts) {
+      if (each.job == job.id()
+          && each.task.hasRange()
+          && each.stage == Stage.COMPUTING
+          && each.rate.spentMillis(context.now()) > millis) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** {@code lullMillis} is how long ago the last task succeeded. */
   @Nullable TaskName next(WorkerState worker, Planner.Search search, long lullMillis) {
     // A merge's input comes with its order, so any warm worker will do.
@@ -90,7 +154,8 @@ final class ReducePlanner {
           case LOCAL -> homes.own(worker);
           // A peer that has just come on duty would take longer over a range than its home.
           case ANYWHERE ->
-              worker.coldAmongOthers() && !slow && costs.warmerIdle(worker, true)
+              (worker.coldAmongOthers() && !slow && costs.warmerIdle(worker, true))
+                      || !mayHelp(worker, lullMillis)
                   ? null
                   : homes.spare(
                       worker,
@@ -98,9 +163,7 @@ final class ReducePlanner {
                       this::delayMillis,
                       !costs.warmerIdle(worker, true),
                       this::worthImporting);
-          // No other peer can take a range that is queued behind a late reduce.
-          case AHEAD ->
-              speculator.reducesAreShort() && delayMillis(worker) <= 0 ? homes.own(worker) : null;
+          case AHEAD -> areQueued() && keepsPace(worker) ? homes.own(worker) : null;
           case URGENT -> null;
         };
     return range == null ? null : Tasks.reduce(range);

@@ -68,15 +68,7 @@ final class Speculator {
   }
 
   boolean mapsAreShort() {
-    return areShort(maps);
-  }
-
-  boolean reducesAreShort() {
-    return areShort(reduces);
-  }
-
-  private static boolean areShort(TaskDurations tasks) {
-    return tasks.count() > 0 && tasks.meanMillis() < SHORT_TASK_MILLIS;
+    return maps.count() > 0 && maps.meanMillis() < SHORT_TASK_MILLIS;
   }
 
   void peerLeft() {

@@ -21,6 +21,8 @@ public interface Homes {
    * @param mapsPending whether any map has yet to start
    * @param farFromItsEnd whether the links need minutes yet for those
    * @param slackMillis how long they will take at least
+   * @param reduceMillis about how long a usual peer takes over a usual range
+   * @param slowness how many times as long a given peer takes
    */
   record Outlook(
       Set<WorkerState> fit,
@@ -28,7 +30,9 @@ public interface Homes {
       Predicate<WorkerState> shunned,
       boolean mapsPending,
       boolean farFromItsEnd,
-      long slackMillis) {}
+      long slackMillis,
+      double reduceMillis,
+      ToDoubleFunction<WorkerState> slowness) {}
 
   /** Whether fetching a range across the trunk beats waiting so many waves at its home. */
   interface Crossing {

@@ -73,16 +73,26 @@ final class ReducerAssignment implements Homes {
 
   private static final long SHARING_MILLIS = 30_000;
 
+  /** By then the peers' paces are known, and a range that moves has little to gather again. */
+  private static final double BALANCED_FROM_MAPPED = 0.3;
+
+  private static final double LEAST_GAIN_MILLIS = 200;
+
+  /** Balancing looks at every range, so it rests a millisecond for so many. */
+  private static final int RANGES_PER_MILLI = 4;
+
   private record Absence(List<Integer> ranges, long until) {}
 
   /** A peer that may be given ranges. Its load is in usual ranges. */
   private static final class Candidate {
     final WorkerState worker;
     final int turn;
+    final double slowness;
     double load;
     int usualRanges;
 
-    Candidate(WorkerState worker, int turn, double load) {
+    Candidate(WorkerState worker, int turn, double slowness, double load) {
+      this.slowness = slowness;
       this.worker = worker;
       this.turn = turn;
       this.load = load;
@@ -114,6 +124,7 @@ final class ReducerAssignment implements Homes {
 
   private boolean stale = true;
   private long sharedAt = Long.MIN_VALUE;
+  private long balanceAt = Long.MIN_VALUE;
 
   ReducerAssignment(
       LoggedJob job,
@@ -147,15 +158,20 @@ final class ReducerAssignment implements Homes {
       // Or each of many short reigns would wait for them afresh.
       inherited.keySet().forEach(context.store::awaited);
     }
-    if (bands.influx.filling() && outlook.farFromItsEnd()) {
+    boolean filling = bands.influx.filling() && outlook.farFromItsEnd();
+    if (filling) {
       shareWithNewcomers(outlook.onDuty());
     }
     if (job.winners.mapped() > 0 && mayGather.getAsBoolean()) {
-      settle(
-          outlook.fit(),
+      Set<WorkerState> workers =
           outlook.onDuty().stream()
               .filter(outlook.shunned().negate())
-              .collect(Collectors.toCollection(LinkedHashSet::new)));
+              .collect(Collectors.toCollection(LinkedHashSet::new));
+      settle(outlook, workers);
+      if (!filling && !job.kept.hasBase() && context.now() >= balanceAt) {
+        balanceAt = context.now() + job.shuffle.ranges().count() / RANGES_PER_MILLI;
+        job.shuffle.bands().forEach(band -> balance(band, workers, outlook));
+      }
     }
   }
 
@@ -203,10 +219,11 @@ final class ReducerAssignment implements Homes {
   }
 
   /**
-   * Shares the ranges that have no home that is {@code fit} out between those of the {@code
-   * workers} that read their band.
+   * Shares the ranges that have no fit home out between those of the {@code workers} that read
+   * their band.
    */
-  private void settle(Set<WorkerState> fit, Set<WorkerState> workers) {
+  private void settle(Outlook outlook, Set<WorkerState> workers) {
+    Set<WorkerState> fit = outlook.fit();
     // One that has just found a new leader is not fit until its disk has been compared with the
     // log.
     homes.keySet().stream()
@@ -223,7 +240,10 @@ final class ReducerAssignment implements Homes {
       NavigableSet<Integer> ranges = homeless.subSet(first, true, first + band.getRanges(), false);
       double mapped = job.winners.mapped(band.getNumber());
       if (!ranges.isEmpty() && mapped > 0) {
-        settle(ranges, workers.stream().filter(worker -> bands.reads(worker, first)).toList());
+        settle(
+            ranges,
+            workers.stream().filter(worker -> bands.reads(worker, first)).toList(),
+            outlook.slowness());
       }
     }
   }
@@ -250,8 +270,70 @@ final class ReducerAssignment implements Homes {
     }
   }
 
-  /** By bytes for each slot, as far as the peers' disks have room. */
-  private void settle(NavigableSet<Integer> ranges, List<WorkerState> workers) {
+  private void balance(Band band, Set<WorkerState> workers, Outlook outlook) {
+    double mapped = job.winners.mapped(band.getNumber());
+    double millis = outlook.reduceMillis();
+    if (mapped < BALANCED_FROM_MAPPED || millis <= 0) {
+      return;
+    }
+    double meanBytes = sizes.mean() / job.winners.mapped();
+    Map<HomeBalance.Home, WorkerState> peers = new LinkedHashMap<>();
+    for (WorkerState worker : workers) {
+      if (bands.reads(worker, band.getFirstRange())
+          && context.ready(worker)
+          && (at(worker).size() + 1) * meanBytes <= worker.session.disk().getFreeBytes()) {
+        peers.put(describe(worker, band, meanBytes, outlook), worker);
+      }
+    }
+    double gathering = Math.max(0, meanBytes / GATHERED_BYTES_PER_MILLI - outlook.slackMillis());
+    Set<WorkerState> changed = new LinkedHashSet<>();
+    for (HomeBalance.Move move :
+        new HomeBalance(this::size, gathering / millis, LEAST_GAIN_MILLIS / millis)
+            .moves(List.copyOf(peers.keySet()))) {
+      WorkerState from = requireNonNull(peers.get(move.from()));
+      WorkerState to = requireNonNull(peers.get(move.to()));
+      at(from).remove(move.range());
+      homes.computeIfAbsent(to, _ -> new TreeSet<>()).add(move.range());
+      changed.add(from);
+      changed.add(to);
+    }
+    changed.forEach(this::tell);
+  }
+
+  private HomeBalance.Home describe(
+      WorkerState worker, Band band, double meanBytes, Outlook outlook) {
+    double slowness = outlook.slowness().applyAsDouble(worker);
+    var home =
+        new HomeBalance.Home(
+            worker.slots(), slowness, homes.containsKey(worker) ? 0 : start(meanBytes));
+    for (Attempt each : worker.attempts) {
+      if (each.job == job.id() && each.task.hasRange() && each.stage != Stage.STORING) {
+        double whole = size(each.task.getRange()) * slowness * outlook.reduceMillis();
+        home.occupy(each.millisLeft(whole, context.now()) / outlook.reduceMillis());
+      }
+    }
+    for (int range : at(worker)) {
+      if (claimed(range)) {
+        continue;
+      } else if (replicated.containsKey(range) || !job.shuffle.bandOf(range).equals(band)) {
+        home.occupy(size(range) * slowness);
+      } else if (job.winners.open(Tasks.reduce(range))) {
+        home.waiting.add(range);
+      }
+    }
+    return home;
+  }
+
+  /** In ranges of this size, what a peer that is no home yet loses before its first. */
+  private static double start(double meanBytes) {
+    return Math.min(MOST_START_RANGES, START_BYTES / Math.max(1, meanBytes));
+  }
+
+  /** By the time that each slot will take, as far as the peers' disks have room. */
+  private void settle(
+      NavigableSet<Integer> ranges,
+      List<WorkerState> workers,
+      ToDoubleFunction<WorkerState> slowness) {
     if (workers.isEmpty()) {
       return;
     }
@@ -261,9 +343,11 @@ final class ReducerAssignment implements Homes {
     for (WorkerState worker : workers) {
       double load = at(worker).stream().mapToDouble(this::weight).sum();
       if (job.winners.mapsComplete() && !homes.isEmpty() && !homes.containsKey(worker)) {
-        load += Math.min(MOST_START_RANGES, START_BYTES / Math.max(1, meanBytes));
+        load += start(meanBytes);
       }
-      candidates.add(new Candidate(worker, requireNonNull(turns.get(worker)), load));
+      // Slight differences would only override the turns.
+      double times = Math.max(1, Math.rint(slowness.applyAsDouble(worker)));
+      candidates.add(new Candidate(worker, requireNonNull(turns.get(worker)), times, load));
     }
     Set<String> queryUser =
         job.spec.getProgram().hasStage() ? Set.of(job.history.user()) : Set.of();
@@ -272,7 +356,7 @@ final class ReducerAssignment implements Homes {
             Comparator.comparing(
                     (Candidate each) ->
                         (each.load + 1) * meanBytes > each.worker.session.disk().getFreeBytes())
-                .thenComparingDouble(each -> (each.load + 1) / each.worker.slots())
+                .thenComparingDouble(each -> (each.load + 1) * each.slowness / each.worker.slots())
                 .thenComparing(each -> !each.worker.isWarmFor(queryUser, context.now()))
                 .thenComparingInt(each -> each.turn)
                 .thenComparing(each -> each.worker.name()));
@@ -320,9 +404,14 @@ final class ReducerAssignment implements Homes {
   }
 
   /** In usual ranges. */
+  private double size(int range) {
+    return (double) sizes.bytes(range) / Math.max(1, sizes.mean());
+  }
+
+  /** The same, but 1 unless it is outsized. */
   private double weight(int range) {
-    double weight = (double) sizes.bytes(range) / Math.max(1, sizes.mean());
-    return weight > OUTSIZED ? weight : 1;
+    double size = size(range);
+    return size > OUTSIZED ? size : 1;
   }
 
   private int wanted(int range) {
