@@ -187,6 +187,7 @@ final class QueryEdgesIT extends InOwnFolders {
             new Terminal(screen, new ByteArrayOutputStream(), false),
             "--profile=" + farm.profile(),
             "sql",
+            "--name=printed",
             "FROM range(100000)");
     assertThat(said.get()).contains("its answer is given up");
   }

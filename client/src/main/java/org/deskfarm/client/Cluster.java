@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.deskfarm.client.backup.BackupRun;
 import org.deskfarm.client.backup.RestoreRun;
+import org.deskfarm.client.direct.DirectQueries;
 import org.deskfarm.client.table.Queries;
+import org.deskfarm.client.table.RecentTables;
 import org.deskfarm.client.table.Tables;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
@@ -22,12 +24,15 @@ public final class Cluster implements AutoCloseable {
   private final Connection connection;
   private final BlockingRequests requests;
   private final Transfers transfers;
+  private final DirectQueries direct;
+  private final RecentTables recentTables = new RecentTables();
 
   /** Takes the connection over. Each request waits up to {@code patience} for a leader's answer. */
   public Cluster(Connection connection, Duration patience) {
     this.connection = connection;
     requests = connection.requests(patience);
     transfers = new Transfers(connection.transport.streams(), requests, "");
+    direct = new DirectQueries(requests, connection.transport.streams());
   }
 
   public static Cluster connect(Path profile, Duration patience) throws IOException {
@@ -65,7 +70,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   public Queries queries() {
-    return new Queries(tables(), store(), jobs());
+    return new Queries(tables(), recentTables, store(), jobs(), direct);
   }
 
   public Jobs jobs() {

@@ -152,6 +152,11 @@ public final class Names {
     return open(withColumns(path).setOutlines(true));
   }
 
+  /** What {@code OpenedFiles.version} would be now. */
+  public long versionOf(String path) throws Unreachable, InterruptedException {
+    return ask(StoreRequest.newBuilder().setVersionOf(path)).getVersion();
+  }
+
   /** Outlines of the files that have outdated verdicts: all, or those that the user may renew. */
   public OpenedFiles outdated(List<String> paths, boolean renewable)
       throws Unreachable, InterruptedException {

@@ -37,6 +37,7 @@ import org.deskfarm.peer.seat.Bookmark;
 import org.deskfarm.peer.seat.CopyFile;
 import org.deskfarm.peer.seat.SeatFiles;
 import org.deskfarm.peer.seat.SeatKeys;
+import org.deskfarm.peer.tasks.DirectHost;
 import org.deskfarm.peer.tasks.PcSensors;
 import org.deskfarm.peer.tasks.PieceMemory;
 import org.deskfarm.peer.tasks.TaskHost;
@@ -144,6 +145,7 @@ public final class Peer implements Closeable {
     var ports =
         new Node.Ports(loop, transport, seatFiles, copy, storage, new TaskHost(tools, sensors));
     var started = new Node(describe(config, alarm, allowed, storage), directory, caller, ports);
+    storage.server().hostQueriesWith(new DirectHost(tools, started, slots));
     started.wakeOthersWith(alarm::ring);
     started.followPolicy(
         policy.version(),

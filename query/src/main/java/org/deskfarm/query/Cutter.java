@@ -1,6 +1,7 @@
 package org.deskfarm.query;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.deskfarm.format.wire.PlanNode;
 import org.deskfarm.format.wire.PlanNode.Expressions;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryStage;
+import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.StageSize;
 import org.deskfarm.query.StageChain.UncommittedException;
@@ -25,6 +27,9 @@ import org.deskfarm.query.StageChain.UncommittedException;
  * committed sizes can carry a query on.
  */
 public final class Cutter {
+  /** A query runs in one task if it reads no more than so many small tables' worth. */
+  private static final int TINY_QUERY_TABLES = 8;
+
   private final QueryPlan plan;
   private final StageChain chain;
   private final NeededColumns needed;
@@ -63,6 +68,38 @@ public final class Cutter {
         .setTaskBytes(memoryBytes / 64)
         .setSmallTableBytes(memoryBytes / 256)
         .build();
+  }
+
+  /**
+   * One task is done with a few chunks sooner than several could share them and hand their rows on.
+   */
+  public static CutLimits limitsFor(Collection<QueryTable> tables, CutLimits asked) {
+    boolean tiny =
+        tables.stream().mapToLong(QueryTable::getBytes).sum() / TINY_QUERY_TABLES
+                < asked.getSmallTableBytes()
+            && tables.stream().mapToLong(QueryTable::getRows).sum()
+                < asked.getSmallTableBytes() / Integer.BYTES;
+    return tiny ? asked.toBuilder().setSmallTableBytes(Long.MAX_VALUE).build() : asked;
+  }
+
+  /** About how many bytes of values its scans and series give. */
+  public static double valueBytes(QueryPlan plan) {
+    double bytes = 0;
+    for (PlanNode node : plan.getNodesList()) {
+      bytes += (double) node.getSeries().getCount() * Long.BYTES;
+      if (node.hasScan()) {
+        QueryTable table = plan.getTables(node.getScan().getTable());
+        bytes +=
+            (double)
+                LeafRelations.readBytes(
+                    table,
+                    node.getScan().getColumnsList().stream()
+                        .filter(place -> place < table.getColumnsCount())
+                        .map(table::getColumns)
+                        .toList());
+      }
+    }
+    return bytes;
   }
 
   public static List<SqlColumn> answerColumns(QueryPlan plan) {

@@ -7,6 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.CheckObjects;
 import org.deskfarm.format.wire.CheckReport;
+import org.deskfarm.format.wire.DirectResult;
+import org.deskfarm.format.wire.DirectTask;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.ReadPieces;
 import org.deskfarm.format.wire.TransferRequest;
@@ -19,6 +21,11 @@ import org.slf4j.LoggerFactory;
 
 /** A holder's end of the transfer protocol. */
 public final class TransferServer implements Streams.Handler {
+  /** Runs the tasks of direct queries, which come on streams too. */
+  public interface QueryHost {
+    DirectResult run(DirectTask task, BulkStream client) throws InterruptedException;
+  }
+
   private static final Logger log = LoggerFactory.getLogger(TransferServer.class);
 
   private static final long CHECK_REPORT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -26,10 +33,16 @@ public final class TransferServer implements Streams.Handler {
 
   private final Holders holders;
   private final LocalStore store;
+  private volatile QueryHost queries =
+      (_, _) -> DirectResult.newBuilder().setOutcome(DirectResult.Outcome.NOT_HERE).build();
 
   public TransferServer(Holders holders, LocalStore store) {
     this.holders = holders;
     this.store = store;
+  }
+
+  public void hostQueriesWith(QueryHost host) {
+    queries = host;
   }
 
   @Override
@@ -41,6 +54,7 @@ public final class TransferServer implements Streams.Handler {
       case PIECES -> sendPieces(request.getPieces(), stream);
       case SUM -> RemoteSum.serve(holders, request.getSum(), stream);
       case CHECK -> check(request.getCheck(), stream);
+      case DIRECT -> stream.sendMessage(queries.run(request.getDirect(), stream).toByteArray());
       case KIND_NOT_SET -> throw new IOException("a request of an unknown kind");
     }
   }

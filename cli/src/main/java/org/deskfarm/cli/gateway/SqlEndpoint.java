@@ -23,7 +23,6 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
-import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.sql.block.RowBlock;
@@ -94,6 +93,7 @@ final class SqlEndpoint {
     private OutputStream body = OutputStream.nullOutputStream();
     private @Nullable AnswerPrinter printer;
     private boolean detached;
+    private boolean named;
 
     Call(Exchange exchange, JobWatch watch, boolean csv) {
       this.exchange = exchange;
@@ -105,6 +105,7 @@ final class SqlEndpoint {
       var posted = PostedQuery.parse(exchange.requestBody(), attached);
       SubmitJob job = posted.job();
       Queries.Statement statement = posted.statement();
+      named = posted.namesJob();
       planner.run();
       if (!job.getOutput().isEmpty()) {
         // A function takes values with their types.
@@ -118,6 +119,11 @@ final class SqlEndpoint {
       return cluster
           .queries()
           .ask(planner.get(), csv ? statement : statement.withTypedAnswer(), job, this, this);
+    }
+
+    @Override
+    public boolean needsJob() {
+      return named;
     }
 
     @Override
@@ -177,7 +183,13 @@ final class SqlEndpoint {
         case Queries.AnswerLost e -> say(422, Causes.of(e));
         case IOException e -> say(400, Causes.of(e));
         case Refused e ->
-            say(e.reason() == Reason.FORBIDDEN ? 403 : 400, e.toMessage().getMessage());
+            say(
+                switch (e.reason()) {
+                  case FORBIDDEN -> 403;
+                  case UNAVAILABLE -> 503;
+                  default -> 400;
+                },
+                e.toMessage().getMessage());
         case RefusedStatementException e -> say(400, String.valueOf(e.getMessage()));
         default -> say(500, failure.toString());
       }

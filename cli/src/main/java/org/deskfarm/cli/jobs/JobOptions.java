@@ -77,6 +77,10 @@ public final class JobOptions {
     return detach;
   }
 
+  public boolean namesJob() {
+    return name != null;
+  }
+
   public boolean replaces() {
     return replace;
   }

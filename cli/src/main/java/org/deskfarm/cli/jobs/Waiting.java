@@ -29,7 +29,7 @@ public final class Waiting {
 
   @Mixin private JsonOption format = new JsonOption();
 
-  boolean wantsReport() {
+  public boolean wantsReport() {
     return report != null;
   }
 

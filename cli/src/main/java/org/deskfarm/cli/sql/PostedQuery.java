@@ -151,6 +151,10 @@ public final class PostedQuery extends Subcommand {
                 .setScale(Integer.parseInt(fields[2])));
   }
 
+  public boolean namesJob() {
+    return options.namesJob();
+  }
+
   private void take(String name, JsonElement value, boolean attached, List<String> words) {
     if (name.equals("sql")) {
       text = plain(name, value);

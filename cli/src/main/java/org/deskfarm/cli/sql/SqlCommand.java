@@ -218,6 +218,11 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
       this.watch = watch;
     }
 
+    @Override
+    public boolean needsJob() {
+      return options.namesJob() || waiting.wantsReport();
+    }
+
     int ask(Cluster cluster, QueryPlanner planner, Queries.Statement statement, SubmitJob job)
         throws IOException, InterruptedException {
       try {

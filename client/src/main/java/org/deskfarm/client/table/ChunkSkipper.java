@@ -14,13 +14,13 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.deskfarm.client.Crew;
-import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.client.direct.ScannedFile;
+import org.deskfarm.client.table.TableOutline.OutlinedFile;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.bytes.FileBytes;
 import org.deskfarm.engine.input.infer.ParquetSchema;
@@ -62,9 +62,6 @@ final class ChunkSkipper {
     List<NamedFile> list(List<NamedFile> outlined) throws IOException, InterruptedException;
   }
 
-  /** A file whose chunks may not be listed yet, and their places among the table's. */
-  private record OutlinedFile(TableSchema.TableFile file, int first, int end) {}
-
   /** Gives those of some sealed sections that it can get. */
   interface SectionFetcher {
     Map<ObjectSlice, ByteBuffer> fetch(Collection<ObjectSlice> sections)
@@ -105,27 +102,23 @@ final class ChunkSkipper {
   private final SectionFetcher fetcher;
   private final Function<NamedFile, FileBytes> contents;
   private final ChunkLister lister;
-  private final List<OutlinedFile> files = new ArrayList<>();
+  private final TableOutline outline;
 
   /** Of the chunks of each file that was listed, by the place of its first. */
   private final Map<Integer, int[]> lengths = new HashMap<>();
 
-  private final long filesHash;
   private BitSet skipped = new BitSet();
 
-  /**
-   * {@code all} has the table's files, and any empty ones among them. The place is that among the
-   * plan's tables.
-   */
+  /** The place is that among the plan's tables. */
   ChunkSkipper(
-      List<NamedFile> all,
-      TableSchema table,
+      TableOutline outline,
       QueryPlan plan,
       int place,
       ChunkLister lister,
       SectionFetcher fetcher,
       Function<NamedFile, FileBytes> contents) {
-    this.table = table;
+    this.outline = outline;
+    table = outline.table;
     int[] readable =
         IntStream.range(0, table.fields().size())
             .filter(field -> table.fields().get(field).column().getType() != ColumnType.UNSUPPORTED)
@@ -134,74 +127,75 @@ final class ChunkSkipper {
     this.lister = lister;
     this.fetcher = fetcher;
     this.contents = contents;
-    // A job takes files in the order of their paths, and a pattern opens them in that of its
-    // matches.
-    var ordered = new TreeMap<String, NamedFile>();
-    all.forEach(each -> ordered.put(each.getPath(), each));
-    Map<String, TableSchema.TableFile> members = new HashMap<>();
-    table.files().forEach(each -> members.put(each.file().getPath(), each));
-    int first = 0;
-    for (NamedFile each : ordered.values()) {
-      int end =
-          first + Math.max(each.getOutlinedChunks(), TableSchema.asRead(each).getChunksCount());
-      TableSchema.TableFile member = members.get(each.getPath());
-      if (member != null && end > first) {
-        files.add(new OutlinedFile(member, first, end));
-      }
-      first = end;
-    }
-    filesHash =
-        ChunkRuns.hash(
-            ordered.values().stream()
-                .map(NamedFile::getManifest)
-                .filter(each -> each.getChunksCount() > 0)
-                .mapToLong(PackedManifest::startOf));
   }
 
   SkippedChunks find() throws IOException, InterruptedException {
-    List<OutlinedFile> doubtful = new ArrayList<>();
-    for (OutlinedFile each : conditions.canRuleOut() ? files : List.<OutlinedFile>of()) {
-      if (conditions.mayMatch(FileFacts.of(table, each.file, each.file.ranges()))) {
-        doubtful.add(each);
-      } else {
-        skipped.set(each.first, each.end);
-      }
+    List<OutlinedFile> doubtful = List.of();
+    if (conditions.canRuleOut()) {
+      doubtful = outline.mayMatch(conditions);
+      outline.files.forEach(each -> skipped.set(each.first(), each.end()));
+      doubtful.forEach(each -> skipped.clear(each.first(), each.end()));
     }
     whileItHelps(doubtful, FILES_AT_ONCE, this::lookInto);
     skipped = ChunkRuns.limited(skipped);
     return SkippedChunks.newBuilder()
         .addAllRuns(ChunkRuns.runs(skipped))
-        .setFiles(filesHash)
+        .setFiles(outline.filesHash)
         .build();
   }
 
   /** After {@link #find}. */
   long skippedBytes() {
     long bytes = 0;
-    for (OutlinedFile each : files) {
-      int[] listed = lengths.get(each.first);
+    for (OutlinedFile each : outline.files) {
+      int[] listed = lengths.get(each.first());
       if (listed != null) {
-        bytes += skipped.get(each.first, each.end).stream().mapToLong(chunk -> listed[chunk]).sum();
-      } else if (skipped.get(each.first)) {
-        bytes += TableSchema.asRead(each.file.file()).getSize();
+        bytes +=
+            skipped.get(each.first(), each.end()).stream().mapToLong(chunk -> listed[chunk]).sum();
+      } else if (skipped.get(each.first())) {
+        bytes += TableSchema.asRead(each.file().file()).getSize();
       }
     }
     return bytes;
+  }
+
+  /** After {@link #find}: the files that have a chunk to read. */
+  List<OutlinedFile> unskipped() {
+    List<OutlinedFile> read = new ArrayList<>();
+    int next = skipped.nextClearBit(0);
+    for (OutlinedFile each : outline.files) {
+      next = next < each.first() ? skipped.nextClearBit(each.first()) : next;
+      if (next < each.end()) {
+        read.add(each);
+      }
+    }
+    return read;
+  }
+
+  /** The same with their chunks. */
+  List<ScannedFile> scanned() throws IOException, InterruptedException {
+    List<OutlinedFile> read = unskipped();
+    Iterator<NamedFile> listed =
+        lister.list(read.stream().map(each -> each.file().file()).toList()).iterator();
+    List<ScannedFile> files = new ArrayList<>();
+    read.forEach(
+        each -> files.add(ScannedFile.of(listed.next(), skipped.get(each.first(), each.end()))));
+    return files;
   }
 
   private void lookInto(List<OutlinedFile> outlined) throws IOException, InterruptedException {
     List<CarriedIndex> indexes = new ArrayList<>();
     List<ChunkedFile> parquet = new ArrayList<>();
     Iterator<NamedFile> listed =
-        lister.list(outlined.stream().map(each -> each.file.file()).toList()).iterator();
-    for (OutlinedFile outline : outlined) {
+        lister.list(outlined.stream().map(each -> each.file().file()).toList()).iterator();
+    for (OutlinedFile known : outlined) {
       var file =
-          new TableSchema.TableFile(listed.next(), outline.file.own(), outline.file.fields());
+          new TableSchema.TableFile(listed.next(), known.file().own(), known.file().fields());
       var each =
           new ChunkedFile(
               file,
               TableSchema.asRead(file.file()).getChunksList(),
-              outline.first,
+              known.first(),
               new HashMap<>());
       lengths.put(each.first, each.chunks.stream().mapToInt(Chunk::getLength).toArray());
       if (each.manifest().getTailOffset() > 0 && !each.manifest().getIndivisible()) {

@@ -2,12 +2,17 @@ package org.deskfarm.client.table;
 
 import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Store;
+import org.deskfarm.client.direct.DirectQueries;
+import org.deskfarm.client.direct.ScannedFile;
+import org.deskfarm.client.get.NotATable;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.engine.TaskException;
@@ -16,6 +21,9 @@ import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.QueryStatus;
+import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SubmitJob;
@@ -24,11 +32,17 @@ import org.deskfarm.query.Fragments;
 import org.deskfarm.sql.block.BlockStream;
 import org.deskfarm.sql.block.RowBlock;
 import org.deskfarm.sql.plan.QueryPlanner;
+import org.deskfarm.sql.plan.RefusedStatementException;
 
 /** Plans statements on this PC, submits them, and reads the answers of those with no output. */
 public final class Queries {
   /** Hears of a query that is asked, and takes its answer. */
   public interface AnswerSink {
+    /** Otherwise a small query may be answered directly, and its status then has no number. */
+    default boolean needsJob() {
+      return false;
+    }
+
     /** Called again if the query has to run again. */
     default void submitted(JobStatus query) {}
 
@@ -73,6 +87,7 @@ public final class Queries {
   /** Seats remember a statement, and each look at its job carries it. */
   private static final int MOST_RECORDED_CHARACTERS = 100_000;
 
+  private static final int LEFT_OUT_SHOWN = 5;
   private static final int READ_BYTES = 1 << 20;
 
   /** An answer is read once, and a gateway reads many at a time. */
@@ -82,7 +97,12 @@ public final class Queries {
   private final Store store;
   private final Jobs jobs;
 
-  public Queries(Tables tables, Store store, Jobs jobs) {
+  private final RecentTables recent;
+  private final DirectQueries direct;
+
+  public Queries(Tables tables, RecentTables recent, Store store, Jobs jobs, DirectQueries direct) {
+    this.recent = recent;
+    this.direct = direct;
     this.tables = tables;
     this.store = store;
     this.jobs = jobs;
@@ -99,13 +119,26 @@ public final class Queries {
   public SubmitJob plan(
       QueryPlanner planner, Statement statement, SubmitJob job, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
-    var drafter =
-        new QueryDrafter(
-            tables.withPriority(job.getPriority()),
-            store,
-            planner,
-            job.getProgram().getText(),
-            watcher);
+    return plan(drafter(planner, job, watcher), planner, statement, job, watcher);
+  }
+
+  private QueryDrafter drafter(QueryPlanner planner, SubmitJob job, Jobs.Watcher watcher) {
+    return new QueryDrafter(
+        tables.withPriority(job.getPriority()),
+        recent,
+        store,
+        planner,
+        job.getProgram().getText(),
+        watcher);
+  }
+
+  private SubmitJob plan(
+      QueryDrafter drafter,
+      QueryPlanner planner,
+      Statement statement,
+      SubmitJob job,
+      Jobs.Watcher watcher)
+      throws IOException, InterruptedException {
     SubmitJob lookUp =
         job.toBuilder()
             .clearOutput()
@@ -150,8 +183,8 @@ public final class Queries {
                 .forEach(values::add);
           }
         };
-    JobStatus ended =
-        ask(() -> new SubmittedQuery(jobs.submit(query), Fragments.texts(1)), false, watcher, sink);
+    Submitter submitter = () -> new SubmittedQuery(jobs.submit(query), Fragments.texts(1));
+    JobStatus ended = ask(submitter.submit(), submitter, false, watcher, sink);
     if (ended.getState() != JobState.COMMITTED) {
       throw new IOException("a PIVOT's values could not be found: " + ended.getFailure());
     }
@@ -165,16 +198,24 @@ public final class Queries {
     for (int tries = 1; ; tries++) {
       SubmitJob query = plan(planner, statement, job, watcher);
       try {
-        return new SubmittedQuery(
-            jobs.submit(query),
-            job.getShippedCount() > 0
-                ? Fragments.FUNCTION_OUTPUT
-                : Cutter.answerColumns(query.getProgram().getQuery()));
+        return submit(query);
       } catch (Refused refused) {
-        if (refused.reason() != Refusal.Reason.CHANGED || tries == Jobs.MOST_SUBMITS) {
-          throw refused;
-        }
+        requireRetryable(refused, tries);
       }
+    }
+  }
+
+  private SubmittedQuery submit(SubmitJob query) throws IOException, InterruptedException {
+    return new SubmittedQuery(
+        jobs.submit(query),
+        query.getShippedCount() > 0
+            ? Fragments.FUNCTION_OUTPUT
+            : Cutter.answerColumns(query.getProgram().getQuery()));
+  }
+
+  private static void requireRetryable(Refused refused, int tries) {
+    if (refused.reason() != Refusal.Reason.CHANGED || tries == Jobs.MOST_SUBMITS) {
+      throw refused;
     }
   }
 
@@ -191,17 +232,82 @@ public final class Queries {
       Jobs.Watcher watcher,
       AnswerSink sink)
       throws IOException, InterruptedException {
-    return ask(() -> submit(planner, statement, job, watcher), statement.typed, watcher, sink);
+    Submitter afresh = () -> submit(planner, statement, job, watcher);
+    if (sink.needsJob() || !DirectQueries.isPlain(job, statement.limits)) {
+      return ask(afresh.submit(), afresh, statement.typed, watcher, sink);
+    }
+    for (int tries = 0; ; tries++) {
+      QueryDrafter drafter = drafter(planner, job, watcher);
+      if (tries == 0) {
+        drafter.trustRecentTables();
+      }
+      SubmitJob query;
+      Optional<InputStream> answer;
+      SubmittedQuery submitted = null;
+      try (var _ = direct.backlog.enter()) {
+        query = plan(drafter, planner, statement, job, watcher);
+        Optional<List<List<ScannedFile>>> scanned =
+            drafter.scannedIfSmall(query.getProgram().getQuery());
+        answer = scanned.isEmpty() ? Optional.empty() : direct.answer(query, scanned.get());
+        if (answer.isEmpty()) {
+          submitted = submit(query);
+        }
+      } catch (Refused refused) {
+        requireRetryable(refused, tries);
+        continue;
+      } catch (RefusedStatementException | NotATable unfit) {
+        if (tries == 0 && drafter.isOutdated()) {
+          continue;
+        }
+        throw unfit;
+      }
+      return submitted == null
+          ? give(answer.orElseThrow(), query.getProgram().getQuery(), drafter.leftOut(), sink)
+          : ask(submitted, afresh, statement.typed, watcher, sink);
+    }
+  }
+
+  private static JobStatus give(
+      InputStream answer, QueryPlan plan, List<String> leftOut, AnswerSink sink)
+      throws IOException {
+    JobStatus status =
+        JobStatus.newBuilder()
+            .setState(JobState.COMMITTED)
+            .addAllLeftOut(leftOut.stream().limit(LEFT_OUT_SHOWN).toList())
+            .setLeftOutTotal(leftOut.size())
+            .setInputBytes(plan.getTablesList().stream().mapToLong(QueryTable::getBytes).sum())
+            .setQuery(
+                QueryStatus.newBuilder()
+                    .setSkippedBytes(
+                        plan.getTablesList().stream().mapToLong(QueryTable::getSkippedBytes).sum()))
+            .build();
+    sink.submitted(status);
+    sink.ended(status);
+    List<SqlColumn> columns = Cutter.answerColumns(plan);
+    sink.start(columns);
+    pass(answer, columns, plan.getTypedAnswer(), sink);
+    return status;
+  }
+
+  private static void pass(
+      InputStream answer, List<SqlColumn> columns, boolean typed, AnswerSink sink)
+      throws IOException {
+    RowBlock rows = RowBlock.of(typed ? columns : Fragments.texts(columns.size()));
+    for (var blocks = new BlockStream(); blocks.next(answer); ) {
+      blocks.unpack(rows);
+      sink.accept(rows);
+    }
   }
 
   private interface Submitter {
     SubmittedQuery submit() throws IOException, InterruptedException;
   }
 
-  private JobStatus ask(Submitter submitter, boolean typed, Jobs.Watcher watcher, AnswerSink sink)
+  private JobStatus ask(
+      SubmittedQuery first, Submitter again, boolean typed, Jobs.Watcher watcher, AnswerSink sink)
       throws IOException, InterruptedException {
     for (int runs = 1; ; runs++) {
-      SubmittedQuery query = submitter.submit();
+      SubmittedQuery query = runs == 1 ? first : again.submit();
       try (var _ = new AnswerClaim(jobs, query.job().getJob())) {
         sink.submitted(query.job());
         JobStatus ended = jobs.await(query.job(), watcher);
@@ -232,15 +338,13 @@ public final class Queries {
     boolean started = false;
     try (RangeReader chunks = store.rangeReader(CACHE_BYTES)) {
       var in = new BufferedInputStream(new FetchedBytes(file, chunks).asStream(), READ_BYTES);
-      var blocks = new BlockStream();
-      RowBlock rows = RowBlock.of(typed ? columns : Fragments.texts(columns.size()));
-      boolean more = blocks.next(in);
+      // The sink is started only once the first chunk has come.
+      in.mark(1);
+      var _ = in.read();
+      in.reset();
       started = true;
       sink.start(columns);
-      for (; more; more = blocks.next(in)) {
-        blocks.unpack(rows);
-        sink.accept(rows);
-      }
+      pass(in, columns, typed, sink);
       return true;
     } catch (TaskException outOfReach) {
       if (started) {

@@ -4,28 +4,30 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Store;
+import org.deskfarm.client.direct.DirectQueries;
+import org.deskfarm.client.direct.ScannedFile;
 import org.deskfarm.client.get.NotATable;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.text.OptionsInForce;
-import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.query.Cutter;
 import org.deskfarm.query.StoredColumns;
 import org.deskfarm.sql.plan.DoubtfulColumns;
 import org.deskfarm.sql.plan.QueryPlanner;
@@ -36,37 +38,44 @@ import org.deskfarm.sql.plan.QueryTables;
  * or are refused as CHANGED.
  */
 final class QueryDrafter {
-  /** A query runs in one task if it reads no more than so many small tables' worth. */
-  private static final int TINY_QUERY_TABLES = 8;
-
   /** Half the chunks that a stage may broadcast, since a file may have several. */
   private static final int MOST_BROADCAST_FILES = 10_000;
 
   /** A false match only has some answers read once more. */
   private static final Pattern UNION = Pattern.compile("(?i)\\b(UNION|INTERSECT|EXCEPT)\\b");
 
-  private record DescribedTable(
-      TableDescription description, TableSchema schema, QueryTable table) {}
-
   private final Tables tables;
+  private final RecentTables recent;
   private final Store store;
   private final QueryPlanner planner;
   private final TextOptions forOutputs;
   private final Jobs.Watcher watcher;
   private final Map<String, DescribedTable> described = new HashMap<>();
 
+  /** For each table of the last draft. */
+  private final List<ChunkSkipper> skippers = new ArrayList<>();
+
+  private boolean trusting;
+
   /** The watcher hears of any job that has to find a table's types first. */
   QueryDrafter(
       Tables tables,
+      RecentTables recent,
       Store store,
       QueryPlanner planner,
       TextOptions forOutputs,
       Jobs.Watcher watcher) {
     this.forOutputs = forOutputs;
     this.tables = tables;
+    this.recent = recent;
     this.store = store;
     this.planner = planner;
     this.watcher = watcher;
+  }
+
+  /** It then takes recent tables for current, since the leader checks a query's tables anyway. */
+  void trustRecentTables() {
+    trusting = true;
   }
 
   /** Adds the statement's plan to a job, with its tables as the job's input. */
@@ -89,7 +98,7 @@ final class QueryDrafter {
             statement.text(),
             statement.parameters(),
             path -> known(path).table,
-            limits(statement.limits(), read.stream().map(DescribedTable::table).toList()));
+            Cutter.limitsFor(read.stream().map(each -> each.table).toList(), statement.limits()));
     if (!job.getOutput().isEmpty() && job.getShippedCount() == 0) {
       DoubtfulColumns.refuseStoring(plan);
       try {
@@ -107,27 +116,62 @@ final class QueryDrafter {
             .setTypedAnswer(statement.typed());
     long scans =
         plan.getNodesList().stream().filter(node -> node.hasScan() || node.hasReuse()).count();
+    skippers.clear();
     try (RangeReader chunks = store.rangeReader()) {
       for (int place = 0; place < read.size(); place++) {
         DescribedTable each = read.get(place);
         var skipper =
             new ChunkSkipper(
-                each.description.files(),
-                each.schema,
+                each.outline,
                 plan,
                 place,
-                files -> tables.withAllChunks(each.table.getPath(), files),
+                files -> each.withAllChunks(files, tables),
                 store::sections,
                 file -> new FetchedBytes(file, chunks));
         query.addSkipped(skipper.find());
+        skippers.add(skipper);
         skipping
             .getTablesBuilder(place)
             .clearDoubts()
             .setSkippedBytes(skipper.skippedBytes())
-            .setScattered(scans * each.schema.files().size() > MOST_BROADCAST_FILES);
+            .setScattered(scans * each.outline.table.files().size() > MOST_BROADCAST_FILES);
       }
     }
     return query.build();
+  }
+
+  /** Of the last draft, if it may be a direct query: the files that it reads of each table. */
+  Optional<List<List<ScannedFile>>> scannedIfSmall(QueryPlan plan)
+      throws IOException, InterruptedException {
+    if (described.values().stream().anyMatch(table -> table.description.surveyed())
+        || !DirectQueries.mayTake(
+            plan, skippers.stream().mapToLong(each -> each.unskipped().size()).sum())) {
+      return Optional.empty();
+    }
+    List<List<ScannedFile>> scanned = new ArrayList<>();
+    for (ChunkSkipper skipper : skippers) {
+      scanned.add(skipper.scanned());
+    }
+    return Optional.of(scanned);
+  }
+
+  /** Whether any table that it has used is no longer so. */
+  boolean isOutdated() throws IOException, InterruptedException {
+    for (var table : described.entrySet()) {
+      if (!tables.isCurrent(table.getKey(), table.getValue().description)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The hidden paths in all its tables. */
+  List<String> leftOut() {
+    return described.values().stream()
+        .flatMap(table -> table.description.leftOut().stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** After the last draft. */
@@ -153,7 +197,22 @@ final class QueryDrafter {
 
   private DescribedTable describe(String path) throws IOException, InterruptedException {
     DescribedTable known = described.get(path);
-    return known != null ? known : describe(path, _ -> false);
+    if (known != null) {
+      return known;
+    } else if (OptionsInForce.any(forOutputs)) {
+      return describe(path, _ -> false);
+    }
+    known = recent.get(path);
+    if (known != null && (trusting || tables.isCurrent(path, known.description))) {
+      described.put(path, known);
+      return known;
+    }
+    recent.forget(path);
+    known = describe(path, _ -> false);
+    if (!known.description.surveyed()) {
+      recent.put(path, known);
+    }
+    return known;
   }
 
   private DescribedTable describe(String path, Predicate<NamedFile> wanted)
@@ -164,7 +223,8 @@ final class QueryDrafter {
     if (OptionsInForce.any(forOutputs)) {
       table = table.toBuilder().setForOutputs(forOutputs).build();
     }
-    var found = new DescribedTable(description, schema, table);
+    var found =
+        new DescribedTable(description, new TableOutline(description.files(), schema), table);
     DescribedTable earlier = described.put(path, found);
     if (earlier != null && earlier.description.version() != description.version()) {
       throw Tables.changed(path);
@@ -203,17 +263,5 @@ final class QueryDrafter {
 
   private DescribedTable known(String path) {
     return requireNonNull(described.get(path));
-  }
-
-  /**
-   * One task is done with a few chunks sooner than several could share them and hand their rows on.
-   */
-  private static CutLimits limits(CutLimits asked, Collection<QueryTable> tables) {
-    boolean tiny =
-        tables.stream().mapToLong(QueryTable::getBytes).sum() / TINY_QUERY_TABLES
-                < asked.getSmallTableBytes()
-            && tables.stream().mapToLong(QueryTable::getRows).sum()
-                < asked.getSmallTableBytes() / Integer.BYTES;
-    return tiny ? asked.toBuilder().setSmallTableBytes(Long.MAX_VALUE).build() : asked;
   }
 }

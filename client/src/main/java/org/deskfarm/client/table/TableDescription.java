@@ -13,9 +13,14 @@ import org.deskfarm.format.wire.NamedFile;
  * @param leftOut the hidden paths
  * @param problems why some of the files are no tables
  * @param version the {@code OpenedVersion}, by which a job is submitted on just these files
+ * @param surveyed some of the schemas are not those that the catalogue gave
  */
 public record TableDescription(
-    List<NamedFile> files, List<String> leftOut, List<String> problems, long version) {
+    List<NamedFile> files,
+    List<String> leftOut,
+    List<String> problems,
+    long version,
+    boolean surveyed) {
   /** The table, if each of its rows is a record. */
   public TableSchema table() throws NotATable {
     TableSchema table = withAnyTotals();

@@ -88,6 +88,11 @@ public final class Tables {
     return describe(path, true, forOutputs, wanted, watcher);
   }
 
+  /** Whether a description still holds. It is refused as describing it afresh would be. */
+  boolean isCurrent(String path, TableDescription known) throws IOException, InterruptedException {
+    return names.versionOf(path) == known.version();
+  }
+
   /** Some files of an outline. It is refused as CHANGED if one has gone. */
   List<NamedFile> withAllChunks(String path, List<NamedFile> files)
       throws IOException, InterruptedException {
@@ -228,7 +233,7 @@ public final class Tables {
         problems.add(schema.getProblem());
       }
     }
-    return new TableDescription(files, input.leftOut(), problems, version);
+    return new TableDescription(files, input.leftOut(), problems, version, !found.isEmpty());
   }
 
   private static NamedFile withSchema(NamedFile file, FoundSchema schema) {

@@ -283,7 +283,12 @@ class ChunkSkipperTest {
             _ -> table,
             CutLimits.getDefaultInstance());
     return new ChunkSkipper(
-        List.of(put.file()), schema, plan, 0, whole -> whole, fetcher, _ -> FileBytes.of(bytes));
+        new TableOutline(List.of(put.file()), schema),
+        plan,
+        0,
+        whole -> whole,
+        fetcher,
+        _ -> FileBytes.of(bytes));
   }
 
   private static double percentRead(

@@ -172,6 +172,11 @@ final class PendingRequest implements Call {
       read(
           () ->
               Reply.newBuilder().setAccess(AccessReply.newBuilder().setReliance(reliance(access))));
+    } else if (access.hasListReads()) {
+      leader
+          .jobs()
+          .whenReadsAreLogged(
+              () -> orRefuse(() -> leader.authorizer().handle(access, this, logged)));
     } else {
       leader.authorizer().handle(access, this, logged);
     }
@@ -219,6 +224,7 @@ final class PendingRequest implements Call {
                   recordRead(
                       Stream.concat(Stream.of(open.getPath()), open.getMorePathsList().stream()),
                       reply);
+
                 } else if (reply.getStore().hasBackup()) {
                   recordRead(Stream.of(Paths.ROOT), reply);
                 } else {

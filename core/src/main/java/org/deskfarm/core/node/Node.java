@@ -101,6 +101,15 @@ public final class Node implements Network.Receiver {
     seats.onHandover(switched);
   }
 
+  /** Takes some of the tasks' memory for a direct query, unless the PC has none to spare. */
+  public boolean borrowMemory(long bytes) {
+    return sessionClient.taskSlots.borrowMemory(bytes);
+  }
+
+  public void returnMemory(long bytes) {
+    sessionClient.taskSlots.returnMemory(bytes);
+  }
+
   /** Tells the leader which later releases this PC has. */
   public void offerReleases(List<String> installed) {
     sessionClient.offerReleases(installed);

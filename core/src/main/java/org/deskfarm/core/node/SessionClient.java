@@ -40,7 +40,7 @@ public final class SessionClient implements Network.Receiver {
   private final Directory directory;
   private final DiskAgreement diskAgreement = new DiskAgreement();
   private final Storage storage;
-  private final TaskSlots taskSlots;
+  final TaskSlots taskSlots;
   private final long boot;
 
   private PeerInfo self;

@@ -84,6 +84,21 @@ public final class TaskSlots {
     this.memoryAllowance = memoryAllowance;
   }
 
+  /** For a task that takes no slot. It gets none that an attempt with a slot is waiting for. */
+  boolean borrowMemory(long bytes) {
+    boolean spare =
+        slots > 0
+            && memoryInUse + bytes <= memoryAllowance
+            && (freeSlots <= 0 || tickets.values().stream().noneMatch(Ticket::queued));
+    memoryInUse += spare ? bytes : 0;
+    return spare;
+  }
+
+  void returnMemory(long bytes) {
+    memoryInUse -= bytes;
+    grantSlots();
+  }
+
   boolean busy() {
     return !jobs.isEmpty() || !tickets.isEmpty() || !held.isEmpty();
   }

@@ -47,6 +47,7 @@ public final class PeerStorage implements Storage, Closeable {
   private final Holdings holdings;
   private final ObjectStore store;
   private final Holders holders;
+  private final TransferServer server;
   private final OrderExecutor orders;
   private final TagStore tags;
   private final QuarantineNote quarantine;
@@ -93,6 +94,7 @@ public final class PeerStorage implements Storage, Closeable {
     folder = new ObjectFolder(root, volume);
     store = new ObjectStore(self.getName(), folder, volume, holdings);
     holders = new Holders(transport.streams(), self.getFloor(), store);
+    server = new TransferServer(holders, store);
     var tagFiles = new TagFiles(root.resolve("tags"), volume);
     tags = new TagStore(tagFiles, transport.notary()::bars, holdings::tell);
     orders = new OrderExecutor(store, tags, holdings, holders, background);
@@ -120,8 +122,8 @@ public final class PeerStorage implements Storage, Closeable {
     }
   }
 
-  Streams.Handler server() {
-    return new TransferServer(holders, store);
+  public TransferServer server() {
+    return server;
   }
 
   void startScrubbing(Duration shortestRest) {

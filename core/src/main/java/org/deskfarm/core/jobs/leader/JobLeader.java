@@ -67,6 +67,7 @@ public final class JobLeader implements SessionManager.Listener {
   private final Forecasts forecasts;
   private final JobQueries queries;
   private final QueryDriver driver;
+  private final DirectAdmission direct;
   private final Waker waker;
   private final List<Held> held = new ArrayList<>();
 
@@ -87,6 +88,7 @@ public final class JobLeader implements SessionManager.Listener {
     retries = new Retries(jobs, principals, lateStarts, context, this::follow);
     chains = new Chains(jobs, admission, lateStarts, retries, context, guard, this::follow);
     forecasts = new Forecasts(jobs, context, scheduler::run, this::follow);
+    direct = new DirectAdmission(jobs, principals, context);
     quotas = new JobQuotas(jobs, context, this::follow);
     queries = new JobQueries(jobs, context.times, this::status);
     waker = new Waker(loop, sessionManager, store, this::appetites);
@@ -116,6 +118,7 @@ public final class JobLeader implements SessionManager.Listener {
         SetPriority change = request.getSetPriority();
         change(call, change.getJob(), record -> record.setPriority(allowed(change, call.caller())));
       }
+      case BEGIN_DIRECT -> direct.begin(request.getBeginDirect(), call);
       case WATCH -> watch(request.getWatch(), call);
       case LIST ->
           call.read(
@@ -133,6 +136,11 @@ public final class JobLeader implements SessionManager.Listener {
   /** As the log's own {@code decide}, but after the start of each job whose wait is over. */
   public void decide(Runnable decision) {
     chains.decide(decision);
+  }
+
+  /** Runs the action once every direct query so far is on the record of reads. */
+  public void whenReadsAreLogged(Runnable action) {
+    direct.reads.whenLogged(action);
   }
 
   /** Whether a job has yet to choose its input, so that changes of names must wait their turn. */
@@ -155,6 +163,7 @@ public final class JobLeader implements SessionManager.Listener {
     chains.startDue();
     retries.review(scheduler.memory.review() || scheduler.heldUpBySuspended());
     quotas.review();
+    direct.reads.tick();
     forecasts.tick();
     context.times.retain(jobs::unfinished);
     waker.tick();

@@ -23,6 +23,7 @@ public final class RequestKinds {
                 BACKUP,
                 LIST_SNAPSHOTS,
                 LIST_STAMPS,
+                VERSION_OF,
                 LIST_USAGE,
                 KIND_NOT_SET ->
                 false;
@@ -30,7 +31,7 @@ public final class RequestKinds {
           };
       case JOB ->
           switch (request.getJob().getKindCase()) {
-            case WATCH, LIST, LOGS, MAP_OUTPUTS, TIMELINE, KIND_NOT_SET -> false;
+            case WATCH, LIST, LOGS, MAP_OUTPUTS, TIMELINE, BEGIN_DIRECT, KIND_NOT_SET -> false;
             default -> true;
           };
       case ACCESS ->

@@ -18,6 +18,7 @@ import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.placement.Placer;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.Footprint;
+import org.deskfarm.core.store.state.OpenedVersion;
 import org.deskfarm.core.store.state.PagedAnswers;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Reads;
@@ -86,6 +87,14 @@ final class StoreQueries {
   void open(OpenFiles request, Call call) {
     call.read(
         () -> pages.first(Reads.open(request, catalogue.names, call.caller()), call.caller()));
+  }
+
+  void version(String typed, Call call) {
+    call.read(
+        () ->
+            reply(
+                StoreReply.newBuilder()
+                    .setVersion(OpenedVersion.of(typed, catalogue.names, call.caller()))));
   }
 
   void stamps(String typed, Call call) {

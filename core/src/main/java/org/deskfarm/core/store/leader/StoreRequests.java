@@ -89,6 +89,7 @@ final class StoreRequests {
       case ARRIVED -> queries.arrived(request.getArrived(), call);
       case LIST -> queries.list(request.getList(), call);
       case OPEN -> queries.open(request.getOpen(), call);
+      case VERSION_OF -> queries.version(request.getVersionOf(), call);
       case LIST_STAMPS -> queries.stamps(request.getListStamps(), call);
       case LIST_USAGE -> queries.usage(quotas, call);
       case SHOW_RIGHTS -> queries.showRights(request.getShowRights(), call);

@@ -28,10 +28,12 @@ final class Clearance {
 
   final Identity user;
   final Spot top;
+  final UserGroups groups;
   private final Set<String> principals;
 
   Clearance(Identity user, Inode root, UserGroups groups) {
     this.user = user;
+    this.groups = groups;
     top = new Spot(Paths.ROOT, root, Audience.TOP);
     principals = groups.principalsOf(user.name());
   }

@@ -1,9 +1,6 @@
 package org.deskfarm.core.store.state;
 
 import org.deskfarm.core.env.Identity;
-import org.deskfarm.format.ObjectIds;
-import org.deskfarm.format.wire.NamedFile;
-import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.OpenedFiles;
 
 /** A hash of what opening a name gives, by which the leader knows whether a client's copy holds. */
@@ -12,25 +9,13 @@ public final class OpenedVersion {
 
   /** That of a whole answer is the sum of its pages'. */
   public static long of(OpenedFiles opened) {
-    long version = 0;
-    for (NamedFile file :
-        opened.getFilesList().subList(opened.getContinued() ? 1 : 0, opened.getFilesCount())) {
-      long content = ObjectIds.hash(PackedManifest.startOf(file.getManifest()));
-      version += ObjectIds.hash(content + file.getPath().hashCode());
-    }
-    for (String folder : opened.getEmptyFoldersList()) {
-      version += ObjectIds.hash(folder.hashCode());
-    }
-    return version;
+    return opened.getVersion();
   }
 
-  static long of(String typed, Namespace names, Identity user) {
-    PagedAnswers.Answer pages =
-        Reads.open(OpenFiles.newBuilder().setPath(typed).setOutlines(true).build(), names, user);
-    long version = 0;
-    do {
-      version += of(pages.next().getOpened());
-    } while (pages.hasNext());
-    return version;
+  /** Folders remember their hashes, so a large one takes no longer than a file. */
+  public static long of(String typed, Namespace names, Identity user) {
+    Selection selection = names.selection(user);
+    var _ = selection.matches(typed);
+    return selection.openedVersion();
   }
 }

@@ -66,6 +66,7 @@ public final class Reads {
           request.getKeptStates() ? selection.readableParts(each) : selection.matches(each);
       selection.tableLogs().stream().limit(1).forEach(opened::addTableLogs);
       matches.forEach(walk::add);
+      opened.setVersion(opened.getVersion() + selection.openedVersion());
       String base = matches.isEmpty() ? Paths.ROOT : Selection.base(each, matches.firstKey());
       opened.setBase(base).setFolder(requireNonNull(names.findReadable(base)).isFolder());
     }

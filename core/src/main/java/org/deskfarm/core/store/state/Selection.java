@@ -171,6 +171,26 @@ public final class Selection {
     return versions;
   }
 
+  /** Of all that has been matched so far: see {@link OpenedVersion}. */
+  long openedVersion() {
+    return versions().stream().mapToLong(VersionRead::getVersion).sum() + tableLogs.hashCode();
+  }
+
+  /** The very users who may read all that has been matched so far, or else just everyone. */
+  public NavigableSet<String> readingUsers() {
+    return audiences.stream()
+        .filter(audience -> !audience.isCommon())
+        .flatMap(audience -> audience.readers().stream())
+        .filter(set -> !set.contains(Principals.EVERYONE))
+        .map(clearance.groups::usersAmong)
+        .reduce(
+            (users, others) -> {
+              users.retainAll(others);
+              return users;
+            })
+        .orElseGet(() -> new TreeSet<>(Set.of(Principals.EVERYONE)));
+  }
+
   /** Who may read all that has been matched so far. */
   public List<PrincipalSet> readers() {
     return Audience.commonReaders(audiences);

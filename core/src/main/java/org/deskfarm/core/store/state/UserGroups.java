@@ -3,6 +3,7 @@ package org.deskfarm.core.store.state;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -43,6 +44,18 @@ public final class UserGroups {
           }
         });
     return principals;
+  }
+
+  /** Those that are named, and the members of the groups that are. */
+  NavigableSet<String> usersAmong(Set<String> principals) {
+    NavigableSet<String> users = new TreeSet<>();
+    for (String principal : principals) {
+      users.addAll(
+          Principals.isGroup(principal)
+              ? members.getOrDefault(Principals.name(principal), Collections.emptyNavigableSet())
+              : Set.of(principal));
+    }
+    return users;
   }
 
   /** A principal, and those that it is part of. */
