@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.deskfarm.client.get.Copied;
 import org.deskfarm.client.get.Download;
 import org.deskfarm.client.get.RangeReader;
@@ -49,6 +50,8 @@ import org.deskfarm.transfer.Transfers;
 
 /** Moves files' bytes in and out of the store. What it creates appears whole or not at all. */
 public final class Store {
+  private static final Pattern KEPT_FILE =
+      Pattern.compile("(^|/)" + Paths.KEPT_FILES + "/(map|reduce)-\\d+/");
   private final Requests requests;
   private final Transfers transfers;
   private final Names names;
@@ -260,10 +263,17 @@ public final class Store {
     return transfers.fetchToMemory(wanted, Locations.getDefaultInstance(), _ -> {}).found();
   }
 
-  /** Writes nothing unless every name exists. All of them are read as of one moment. */
+  /**
+   * Writes nothing unless every name exists. All of them are read as of one moment. The files that
+   * an output's tasks kept are no part of its lines, and are written only if they are asked for.
+   */
   public Copied cat(List<String> remotes, OutputStream out)
       throws IOException, InterruptedException {
-    List<NamedFile> files = names.open(remotes).getFilesList();
+    boolean withKept = remotes.stream().anyMatch(remote -> remote.contains(Paths.KEPT_FILES));
+    List<NamedFile> files =
+        names.open(remotes).getFilesList().stream()
+            .filter(file -> withKept || !KEPT_FILE.matcher(file.getPath()).find())
+            .toList();
     new Download(transfers).toStream(files, out);
     return new Copied(files, false);
   }

@@ -21,6 +21,9 @@ public interface LocalStore {
   /** The file of an object that is held here. It may be deleted at any time. */
   @Nullable Path find(long id);
 
+  /** The same for a reader, who may also have a copy that the catalogue doesn't list. */
+  @Nullable Path findAny(long id);
+
   /**
    * To be kept open while a copy's file is read, so that a disk that hangs is found out.
    *

@@ -130,7 +130,7 @@ public final class PieceSender implements AutoCloseable {
   }
 
   private void sendRanges(long id, List<SectionRange> ranges) throws IOException {
-    Path path = store.find(id);
+    Path path = store.findAny(id);
     if (path == null) {
       return;
     }

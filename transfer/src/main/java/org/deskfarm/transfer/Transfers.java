@@ -163,6 +163,16 @@ public final class Transfers {
     }
   }
 
+  /** The same from one peer, which need be no holder. Null if it has no sound copy. */
+  public <T> @Nullable T fetchWholeFrom(Contact peer, ObjectRef object, Bytes.Receiver<T> receiver)
+      throws InterruptedException {
+    try {
+      return interruptibly(() -> holders.copy(object, List.of(peer), receiver));
+    } catch (IOException noGoodCopy) {
+      return null;
+    }
+  }
+
   private <T> @Nullable T rebuild(ObjectRef object, Recipe recipe, Bytes.Receiver<T> receiver)
       throws IOException, InterruptedException {
     try {

@@ -72,6 +72,14 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
   private List<String> archives = new ArrayList<>();
 
   @Option(
+      names = "--keep-files",
+      paramLabel = "PATTERN",
+      description =
+          "Keep the files that a script leaves in its working folder under such a name, as"
+              + " _files/TASK/NAME in the output. May be repeated.")
+  private List<String> keepFiles = new ArrayList<>();
+
+  @Option(
       names = "--cmdenv",
       paramLabel = "NAME=VALUE",
       description = "An environment variable for the commands. May be repeated.")
@@ -167,6 +175,7 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
     require(
         mapper != null || String.valueOf(inputFormat).endsWith("KeyValueTextInputFormat"),
         "--mapper is missing");
+    require(!local || keepFiles.isEmpty(), "--local prints the lines, and keeps no files");
     require(local || sample == null, "--sample needs --local");
     require(sample == null || sample > 0, "--sample must be at least 1");
     inputs = inputs.stream().flatMap(this::paths).toList();
@@ -226,7 +235,10 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
     SplitRule rule = SplitRule.of(settings, program.getRecords(), job.getMaps());
     return job.setWholeFileBytes(rule.wholeFileBytes())
         .setLargestSplitBytes(rule.largestSplitBytes())
-        .setMapPerSplit(rule.largestSplitBytes() > 0 || rule.linesPerMap() > 0)
+        .setMapPerSplit(
+            rule.largestSplitBytes() > 0
+                || rule.linesPerMap() > 0
+                || (!keepFiles.isEmpty() && !combineFiles))
         .setPureMap(pureMap)
         .setNoMapBackups(!settings.flag(HadoopNames.MAP_BACKUPS, true))
         .setNoReduceBackups(!settings.flag(HadoopNames.REDUCE_BACKUPS, true))
@@ -269,7 +281,10 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
     if (reducer != null && !reducer.equals("NONE")) {
       commands.addAllReducer(shipping.forTask(CommandWords.split(reducer)));
     }
-    return commands.putAllEnvironment(assignments("--cmdenv", environment)).build();
+    return commands
+        .addAllKeepFiles(keepFiles)
+        .putAllEnvironment(assignments("--cmdenv", environment))
+        .build();
   }
 
   /** Some options are short spellings of Hadoop's settings. */

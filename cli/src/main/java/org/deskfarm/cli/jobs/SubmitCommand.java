@@ -89,6 +89,12 @@ abstract class SubmitCommand extends Subcommand {
           "Keep this many copies of finished tasks' output on PCs that answer: 2 to 4. Default: 3.")
   private @Nullable Integer liveCopies;
 
+  @Option(
+      names = "--at-once",
+      paramLabel = "N",
+      description = "Run at most this many tasks at a time, backups included, as for licences.")
+  private @Nullable Integer atOnce;
+
   @Mixin private JobOptions common = new JobOptions();
   @Mixin private Waiting waiting = new Waiting();
 
@@ -114,6 +120,10 @@ abstract class SubmitCommand extends Subcommand {
       job.setLiveCopies(liveCopies);
     }
 
+    if (atOnce != null) {
+      require(atOnce > 0, "--at-once must be at least 1");
+      job.setAtOnce(atOnce);
+    }
     if (reducers != null) {
       applyReducers(reducers, job);
     }

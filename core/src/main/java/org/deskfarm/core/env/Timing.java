@@ -15,6 +15,9 @@ public final class Timing {
   /** Most absences that end soon are over by then, so nothing waits longer in hope. */
   public static final long NAP_MILLIS = 120_000;
 
+  /** A task that counts against {@code --at-once} runs no longer than this without a leader. */
+  public static final long LICENCE_MILLIS = 20_000;
+
   private Timing() {}
 
   /** A leader hears about 1,000 beats a second at most, until they are as slow as idle ones. */

@@ -3,6 +3,7 @@ package org.deskfarm.core.node;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.LeftFile;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
@@ -40,6 +41,10 @@ public record OutputPlace(ObjectRef object, Place place, boolean crosses) {
     }
     for (MapOutput run : output.getFold().getRunsList()) {
       places.add(new OutputPlace(run.getObject(), part.setFloor(ownFloor).build(), false));
+    }
+    for (LeftFile file : output.getFilesList()) {
+      file.getChunksList()
+          .forEach(chunk -> places.add(new OutputPlace(chunk.getObject(), part.build(), false)));
     }
     return places;
   }

@@ -177,6 +177,7 @@ public final class SessionClient implements Network.Receiver {
       heardAt = loop.now();
       beatSpacingMillis = orders.getBeatSpacingMillis();
       diskAgreement.heard(orders, heardAt);
+      taskSlots.heardLeader();
       if (orders.hasPolicy()) {
         policyVersion = orders.getPolicy().getVersion();
         policyListener.hear(orders.getPolicy(), orders.getNumber() == 0);
@@ -267,6 +268,7 @@ public final class SessionClient implements Network.Receiver {
     storage.officeHas(directory.size());
     directory.heirs.tick();
     taskSlots.meter.tick();
+    taskSlots.stopLicensedIfCutOff();
     if (taskSlots.busy()) {
       storage.tasksAreRunning();
     }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.deskfarm.core.env.TaskMemory;
+import org.deskfarm.core.env.Timing;
 import org.deskfarm.format.BoundaryPacking;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
@@ -55,6 +56,7 @@ public final class TaskSlots {
   private long memoryAllowance;
   private long memoryInUse;
   private long warmSince;
+  private long leaderHeardAt;
   private long workedAt = Long.MIN_VALUE / 2;
 
   /** {@code news} is called when there is something that shouldn't wait for the next heartbeat. */
@@ -101,6 +103,24 @@ public final class TaskSlots {
 
   boolean busy() {
     return !jobs.isEmpty() || !tickets.isEmpty() || !held.isEmpty();
+  }
+
+  void heardLeader() {
+    leaderHeardAt = clock.getAsLong();
+  }
+
+  /** The leader gives their licences to others a little later. */
+  void stopLicensedIfCutOff() {
+    if (clock.getAsLong() - leaderHeardAt > Timing.LICENCE_MILLIS) {
+      for (Ticket ticket : List.copyOf(tickets.values())) {
+        if (ticket.licensed
+            && ticket.result == null
+            && ticket.progress.getStage() != Stage.STORING) {
+          // It ends with no result, which a leader that is only slow must hear of.
+          work.stop(ticket.progress.getAttempt());
+        }
+      }
+    }
   }
 
   void obey(JobOrder order) {
@@ -213,10 +233,11 @@ public final class TaskSlots {
   }
 
   private void grantSlots() {
-    while (freeSlots > 0) {
+    // Below zero, guests are sharing the slots.
+    while (freeSlots > -slots) {
       Ticket next =
           tickets.values().stream()
-              .filter(Ticket::queued)
+              .filter(ticket -> ticket.queued() && (freeSlots > 0 || ticket.guest))
               .max(
                   Comparator.comparing((Ticket ticket) -> !ticket.ahead)
                       .thenComparingInt(ticket -> ticket.priority))
@@ -239,6 +260,8 @@ public final class TaskSlots {
     private final int priority;
     private final boolean ahead;
     private final boolean leased;
+    private final boolean guest;
+    private final boolean licensed;
     private final boolean unmeasured;
     private final long memory;
     private final TaskName name;
@@ -255,6 +278,8 @@ public final class TaskSlots {
     private Ticket(StartAttempt order) {
       priority = order.getPriority();
       ahead = order.getAhead();
+      guest = order.getGuest();
+      licensed = order.getLicensed();
       leased = order.getLeaseWindow() > 0;
       unmeasured = order.getUnmeasured();
       memory = TaskMemory.need(order.getTask().getProgram());

@@ -50,6 +50,8 @@ public final class Interpreters {
   }
 
   /**
+   * Runs a task in one of its job's.
+   *
    * @param unpacked the folder of the job's packed environment, if it has one
    */
   public TaskOutput lend(
@@ -83,7 +85,7 @@ public final class Interpreters {
   private Interpreter take(Task task, @Nullable Path unpacked, TaskContext context)
       throws IOException {
     var owner = new Interpreter.Owner(task.getJob(), unpacked);
-    for (Interpreter kept : idle) {
+    for (Interpreter kept : List.copyOf(idle)) {
       if (kept.owner.equals(owner) && kept.isAlive() && idle.remove(kept)) {
         return kept;
       }

@@ -33,6 +33,8 @@ final class Scripts {
     void writeTo(LineWriter input) throws IOException;
   }
 
+  static final String COMBINER = "The combiner";
+
   private static final int MAX_LINE_BYTES = 128 << 20;
 
   private final Task task;
@@ -42,6 +44,7 @@ final class Scripts {
   private final Inventory shipped;
   private final Path scratch;
   private final boolean hermetic;
+  final FileKeeper keeper;
 
   Scripts(
       Workload workload,
@@ -55,6 +58,7 @@ final class Scripts {
     this.context = context;
     this.log = log;
     this.shipped = shipped;
+    keeper = new FileKeeper(workload, shipped.folder(), context);
     scratch = Path.of(workload.getScratch()).toAbsolutePath().normalize();
   }
 
@@ -86,14 +90,18 @@ final class Scripts {
         Alias alias = starter.shortName(folder)) {
       Path workingFolder = Files.createDirectory(folder.resolve("work"));
       Path temporaryFolder = Files.createDirectory(alias.path().resolve("tmp"));
+      long fed;
       try (var _ = OwnCopies.provide(shipped, workingFolder, context)) {
         ProcessBuilder builder = describe(command, variables, workingFolder, temporaryFolder);
-        long fed = runProcess(subject, starter, builder, folder, feed, tolerance, output);
+        fed = runProcess(subject, starter, builder, folder, feed, tolerance, output);
         starter.denials().requireNone();
         // For each process, so that a task of many files has no more doubts than a task of one.
         FailedStarts.ofThisThread().take().forEach(context::doubt);
-        return fed;
       }
+      if (!subject.equals(COMBINER)) {
+        keeper.takeFrom(workingFolder);
+      }
+      return fed;
     } finally {
       Folders.delete(folder);
     }

@@ -106,6 +106,7 @@ public final class StreamingSettings {
   public static void validate(Program program) {
     var _ = HadoopSettings.checked(program.getParametersMap());
     var _ = new StreamingSettings(program);
+    var _ = FileKeeper.matchers(program.getStreaming().getKeepFilesList());
   }
 
   StreamingSettings(Program program) {

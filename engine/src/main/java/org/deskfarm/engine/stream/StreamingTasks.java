@@ -56,6 +56,9 @@ public final class StreamingTasks {
       output = part.withMisfits(output.setWholeLines(part.wholeLines()));
       run.requireAggregateFits(output.getMisfits());
     }
+    if (!output.hasSample()) {
+      run.scripts.keeper.addTo(output);
+    }
     return output.putAllCounters(context.counters()).build();
   }
 
@@ -166,7 +169,7 @@ public final class StreamingTasks {
         shuffled.aggregate(sorted, new Aggregate(true, shuffled.pairsInto(combined)));
       } else {
         scripts.run(
-            "The combiner",
+            Scripts.COMBINER,
             settings.combiner,
             Map.of(),
             asInput(sorted),

@@ -49,6 +49,11 @@ final class Holdings {
     this.events = events;
   }
 
+  /** Copies of shipped files come on top of the allowance, and go when the reserve is reached. */
+  synchronized long roomForShipped() {
+    return aboveReserve() > 0 ? allowance : 0;
+  }
+
   synchronized void allow(long bytes) {
     allowance = bytes;
   }

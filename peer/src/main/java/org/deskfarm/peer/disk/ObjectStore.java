@@ -45,6 +45,7 @@ final class ObjectStore implements LocalStore {
   final Uses transfers = new Uses();
   final Readings readings;
   final OpenRuns runs;
+  final ShippedCopies shipped;
   private final Loans loans = new Loans();
 
   /** A second sync of a file succeeds without writing what the first could not. */
@@ -58,6 +59,7 @@ final class ObjectStore implements LocalStore {
     this.holdings = holdings;
     readings = new Readings(volume);
     runs = new OpenRuns(folder, holdings);
+    shipped = new ShippedCopies(folder.objects.resolveSibling("shipped"), holdings::roomForShipped);
     folder.listDamaged().forEach(id -> aside.add(id, folder.damagedFileOf(id), null));
     for (long id : folder.list()) {
       try {
@@ -92,6 +94,12 @@ final class ObjectStore implements LocalStore {
   public @Nullable Path find(long id) {
     uses.incrementAndGet();
     return holdings.contains(id) ? folder.fileOf(id) : null;
+  }
+
+  @Override
+  public @Nullable Path findAny(long id) {
+    Path held = find(id);
+    return held != null ? held : shipped.find(id);
   }
 
   @Override

@@ -43,6 +43,8 @@ public final class PeerStorage implements Storage, Closeable {
   /** An idle peer reports no more often, and a write measures for itself. */
   private static final Duration MEASURING_REST = Duration.ofSeconds(1);
 
+  private static final int MEASURES_PER_TIDYING = 60;
+
   private final ObjectFolder folder;
   private final Holdings holdings;
   private final ObjectStore store;
@@ -113,9 +115,12 @@ public final class PeerStorage implements Storage, Closeable {
 
   private void keepMeasuring() {
     try {
-      while (true) {
+      for (long round = 1; ; round++) {
         Thread.sleep(MEASURING_REST);
         measure();
+        if (round % MEASURES_PER_TIDYING == 0) {
+          store.shipped.tidy();
+        }
       }
     } catch (InterruptedException _) {
       // The peer is stopping.
@@ -133,6 +138,19 @@ public final class PeerStorage implements Storage, Closeable {
   /** The most that it may store from now on. A lower allowance deletes nothing by itself. */
   public void allow(long bytes) {
     holdings.allow(bytes);
+  }
+
+  public ShippedCopies shippedCopies() {
+    return store.shipped;
+  }
+
+  public boolean holds(long object) {
+    return holdings.contains(object);
+  }
+
+  /** Fails if so many more bytes of scratch would eat into the owner's reserve. */
+  public void requireRoom(long bytes) throws IOException {
+    store.requireRoom(bytes);
   }
 
   public Path objectsFolder() {
@@ -211,6 +229,7 @@ public final class PeerStorage implements Storage, Closeable {
    * indeed, it is reported and no longer used. This blocks.
    */
   public void check(long id) throws InterruptedException {
+    store.shipped.drop(id);
     store.check(id);
   }
 

@@ -125,7 +125,7 @@ final class AttemptRun implements Runnable {
     tools.workers().warm(task);
     Path work = folders.prepare(AttemptFolders.WORK);
     var workload = Workload.newBuilder().setTask(task).setScratch(work.toString());
-    workload.addAllShipped(space.code(task)).addAllExtents(input());
+    workload.addAllShipped(space.code(order, this::count)).addAllExtents(input());
     done.getTimesBuilder().setFetchMillis(lap());
     return workload.build();
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongConsumer;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.KeyRanges;
@@ -49,21 +50,22 @@ final class JobSpace {
     codeFolder = tools.newFolder("code");
   }
 
-  List<Extent> code(Task task) throws IOException, InterruptedException, ChunkFetcher.OutOfReach {
+  List<Extent> code(StartAttempt order, LongConsumer progress)
+      throws IOException, InterruptedException, ChunkFetcher.OutOfReach {
     fetchingCode.lockInterruptibly();
     try {
       List<Extent> extents = code;
       if (extents == null) {
+        Task task = order.getTask();
+        Map<Long, Extent> large =
+            new ShipmentFetcher(tools, Files.createDirectories(codeFolder), progress).fetch(order);
         var chunks =
-            task.getShippedList().stream().flatMap(f -> f.getManifest().getChunksList().stream());
-        extents =
-            tools
-                .chunks()
-                .fetch(
-                    chunks,
-                    Locations.getDefaultInstance(),
-                    Files.createDirectories(codeFolder),
-                    _ -> {});
+            task.getShippedList().stream()
+                .flatMap(f -> f.getManifest().getChunksList().stream())
+                .filter(chunk -> !large.containsKey(chunk.getObject().getId()));
+        extents = new ArrayList<>(large.values());
+        extents.addAll(
+            tools.chunks().fetch(chunks, Locations.getDefaultInstance(), codeFolder, _ -> {}));
         code = extents;
       }
       return extents;

@@ -135,6 +135,15 @@ public final class WorkerState {
     return load < depth * slots() && everFits(wanted / depth);
   }
 
+  /** Whether a task could run beside the others, if so many of the slots may be shared. */
+  public boolean hasRoomForGuest(long memory, int sharedSlots, long now) {
+    long wanted = memory;
+    for (Attempt attempt : attempts) {
+      wanted += attempt.needsSlot(now) ? attempt.memory : 0;
+    }
+    return load(now) < slots() + sharedSlots && everFits(wanted);
+  }
+
   public void order(JobOrder.Builder order) {
     if (order.hasStart() || order.hasGather()) {
       jobs.add(order.hasStart() ? order.getStart().getTask().getJob() : order.getGather().getJob());

@@ -429,6 +429,10 @@ public final class Admission {
     } else if (job.getSkippedCount() > job.getProgram().getQuery().getTablesCount()) {
       throw new Refused(Reason.INVALID, "only a query's tables can have chunks skipped");
     }
+    if (job.getProgram().getStreaming().getKeepFilesCount() > 0 && job.getPureMap()) {
+      throw new Refused(
+          Reason.INVALID, "--keep-files goes with neither --pure-map nor --incremental");
+    }
     within("reducers", job.getReducers(), 0, MAX_REDUCERS);
     within(
         "maps",

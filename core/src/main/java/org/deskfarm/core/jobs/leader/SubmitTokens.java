@@ -41,6 +41,7 @@ final class SubmitTokens {
             .clearDeadlineMillis()
             .clearHolderWaitMillis()
             .clearLiveCopies()
+            .clearAtOnce()
             .clearInputReaders()
             .clearCurrentInput();
     essence.getProgramBuilder().clearMemoryBytes().clearTimeoutMillis();

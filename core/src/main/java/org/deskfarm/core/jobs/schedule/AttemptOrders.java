@@ -26,6 +26,7 @@ final class AttemptOrders {
   private final LoggedJob job;
   private final SchedulerContext context;
   private final Planner planner;
+  private final ShippingTree shippers;
 
   /** The peers that have been sent the boundaries of the ranges. */
   private final Set<WorkerState> informed = new HashSet<>();
@@ -36,6 +37,7 @@ final class AttemptOrders {
     this.job = job;
     this.context = context;
     this.planner = planner;
+    shippers = new ShippingTree(job.spec, context);
   }
 
   StartAttempt.Builder start(Attempt attempt) {
@@ -51,7 +53,17 @@ final class AttemptOrders {
             .setLeaseWindow(attempt.leased ? planner.window(attempt) : 0)
             .setAvoidsDepots(planner.small.avoidsDepots())
             .setPriority(job.spec.getPriority())
+            .setGuest(
+                planner.small.isShortQuery()
+                    && !attempt.ahead
+                    && !attempt.leased
+                    && attempt.worker.load(context.now()) > attempt.worker.slots())
+            .setLicensed(job.spec.getAtOnce() > 0)
             .setOutputStays(planner.outputStays());
+    WorkerState shipper = shippers.of(attempt.worker);
+    if (shipper != null) {
+      start.setShipper(shipper.session.info().getContact());
+    }
     if (task.hasRange()) {
       return job.shuffle.isMerge(task) ? start : start.setBand(job.shuffle.bandOf(task.getRange()));
     }

@@ -371,7 +371,7 @@ final class Dealer {
       }
       TaskName task = run.mayOrder() ? run.planner.next(worker, search) : null;
       vainLooks += rationed && task == null ? context.workers().size() : 0;
-      if (task != null) {
+      if (task != null && run.mayStart(task)) {
         int perSplit =
             run.start(task, worker, search == Search.AHEAD).foreign ? WORK_PER_FOREIGN_SPLIT : 1;
         work += WORK_PER_ATTEMPT + perSplit * task.getSplitsCount();

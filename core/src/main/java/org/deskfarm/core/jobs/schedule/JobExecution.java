@@ -53,6 +53,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   private final Runnable roomMade;
 
   private final AttemptIds ids;
+  private final Licences licences;
   private final JobLogWriter records;
   private final RunningAttempts attempts;
   private final Tally.Builder tally;
@@ -86,6 +87,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     exchange = planner.exchange;
     ids = new AttemptIds(job, context);
     attempts = new RunningAttempts(job, context, planner, this::discarded, ids.voidWork::arose);
+    licences = new Licences(job, context, attempts);
     records = new JobLogWriter(job, context, attempts::open, changed);
     tally = records.tally;
 
@@ -181,16 +183,27 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   }
 
   boolean mayOrder() {
-    return mayNumber() && attempts.unheard() < JobWeight.mostOrdersOnTheWay(job.spec);
+    return mayNumber()
+        && licences.anyFree()
+        && attempts.unheard() < JobWeight.mostOrdersOnTheWay(job.spec);
   }
 
   /** Leases leave half of the orders that there is memory for to other tasks. */
   boolean mayLease() {
-    return 2L * planner.leases.all().size() < JobWeight.mostOrdersOnTheWay(job.spec);
+    return !licences.limited()
+        && 2L * planner.leases.all().size() < JobWeight.mostOrdersOnTheWay(job.spec);
   }
 
   boolean hasWork() {
-    return mayNumber() && planner.hasWork() && (job.shuffle.laidOut() || !layingOut);
+    return mayNumber()
+        && licences.anyFree()
+        && planner.hasWork()
+        && (job.shuffle.laidOut() || !layingOut);
+  }
+
+  /** Whether a task that its planner has found may start. */
+  boolean mayStart(TaskName task) {
+    return !licences.limited() || !task.hasRange() || !planner.wantsMap();
   }
 
   Attempt start(TaskName task, WorkerState worker, boolean ahead) {
@@ -304,6 +317,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
       return;
     }
     results.take(attempt, report);
+    licences.ended(attempt.id);
     if (attempt.task.getCheck()) {
       reviewKeptRuns();
     }
@@ -365,6 +379,9 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
       attempts.discard(stuck);
     }
     planner.review(attempts.all(), lost, excused);
+    if (licences.limited() && planner.wantsMap()) {
+      licences.makeWayForMap();
+    }
     // Until the last maps there is other work, and a late one may yet end.
     if (slack < LAST_MAPS_MILLIS) {
       planner.backups.toDivide().forEach(attempts::discard);
@@ -485,6 +502,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
       boolean open = job.winners.open(task);
       if (open || (replaces != 0 && exchange.stillLost(task, replaces))) {
         ids.voidWork.adopted(id);
+        licences.adopted(id);
         records.adopted();
         rerun.add(replaces);
         return attempts.enter(id, task, worker, open ? 0 : replaces, true);
@@ -511,6 +529,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   }
 
   private void discarded(Attempt attempt) {
+    licences.givenUp(attempt);
     if (!attempt.task.getSample()) {
       tally.setDiscardedAttempts(tally.getDiscardedAttempts() + 1);
       waste(attempt);

@@ -243,6 +243,11 @@ final class Planner {
         : sampler.hasWork();
   }
 
+  /** Whether a map is waiting to start. */
+  boolean wantsMap() {
+    return !backlog.isEmpty() || claims.urgent().anyMatch(task -> !task.hasRange());
+  }
+
   /** About how many more slots the job could use at once. */
   int waitingTasks() {
     if (!job.shuffle.laidOut()) {

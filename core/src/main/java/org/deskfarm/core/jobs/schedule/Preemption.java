@@ -52,13 +52,18 @@ final class Preemption {
 
   private final Map<JobExecution, Long> credits = new HashMap<>();
 
-  /** {@code runs} are in the order in which they get free slots. */
-  void review(List<JobExecution> runs, long now, long sinceMillis, Starter dealer) {
+  /** {@code claimants} are some of the {@code runs}, in the order in which they get free slots. */
+  void review(
+      List<JobExecution> runs,
+      List<JobExecution> claimants,
+      long now,
+      long sinceMillis,
+      Starter dealer) {
     Map<JobExecution, Long> earlier = Map.copyOf(credits);
     credits.clear();
 
     Victims victims = null;
-    for (JobExecution claimant : runs) {
+    for (JobExecution claimant : claimants) {
       long surplus = runs.stream().mapToLong(other -> surplus(other, claimant)).sum();
       long owed = surplus > 0 && claimant.hasWork() ? claimant.planner.waitingTasks() : 0;
       if (owed > 0 && !earlier.containsKey(claimant)) {

@@ -54,6 +54,7 @@ public final class Scheduler {
   public final JobMemory memory;
 
   private final Dealer dealer;
+  private final Guests guests;
   private final Preemption preemption = new Preemption();
   private final long startedAt;
   private long reviewedAt = Long.MIN_VALUE / 2;
@@ -65,6 +66,7 @@ public final class Scheduler {
     this.jobs = jobs;
     this.changed = changed;
     dealer = new Dealer(context, runs, this::adopted);
+    guests = new Guests(context, runs);
     memory = new JobMemory(jobs, context, changed);
     startedAt = context.now();
     follow();
@@ -223,7 +225,8 @@ public final class Scheduler {
               .orElse(Long.MIN_VALUE);
       ranked.forEach(run -> run.planner.yielding(run.priority() < leading));
       dealer.takeBackLeasesInTheWay();
-      preemption.review(ranked, context.now(), since, dealer::dealNow);
+      preemption.review(
+          ranked, guests.review(ranked, dealer::dealNow), context.now(), since, dealer::dealNow);
       dealer.stirAll();
     }
     runs.values().forEach(JobExecution::publish);

@@ -4,6 +4,7 @@ import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.layout.MapSizer;
 import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.format.wire.Program;
 
 /** What gets a small job past a large one. None of it holds for a job that is large, or old. */
 final class SmallJobRules {
@@ -47,6 +48,12 @@ final class SmallJobRules {
   boolean passing() {
     return context.now() - startedAt < PASSING_MILLIS
         && job.history.inputBytes() <= PASSING_BYTES_PER_SLOT * context.slots();
+  }
+
+  /** A Python function may take any time, whatever its input. */
+  boolean isShortQuery() {
+    Program program = job.spec.getProgram();
+    return passing() && program.hasStage() && program.getPythonsCount() == 0;
   }
 
   /** A large job fills their disks and ports, and a small one is as slow as its slowest task. */

@@ -194,7 +194,7 @@ final class LostOutputs {
   /** The commit needs every part. */
   boolean partsInReach(long now) {
     boolean all = true;
-    for (Winner part : job.winners.parts()) {
+    for (Winner part : job.published()) {
       all &= needed(part, 0, now);
     }
     return all;

@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.Usage;
+import org.deskfarm.format.wire.LeftFile;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Winner;
 
@@ -41,6 +42,10 @@ public final class JobUsage {
             + output.getFold().getRunsList().stream()
                 .mapToLong(run -> run.getObject().getSize())
                 .sum();
-    return new Usage(runs, runs).plus(Usage.of(output.getChunksList()));
+    Usage usage = new Usage(runs, runs).plus(Usage.of(output.getChunksList()));
+    for (LeftFile file : output.getFilesList()) {
+      usage = usage.plus(Usage.of(file.getChunksList()));
+    }
+    return usage;
   }
 }

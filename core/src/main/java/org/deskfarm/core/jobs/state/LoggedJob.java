@@ -5,6 +5,7 @@ import static org.deskfarm.format.Replication.COPIES;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -232,8 +233,11 @@ public final class LoggedJob {
       end(JobState.FAILED, disagreement, time);
       return;
     }
-    Purpose purpose = winner.getOutput().getRunsCount() > 0 ? Purpose.MAP_OUTPUT : Purpose.FILE;
-    done.getStoredList().forEach(object -> storage.add(object, purpose));
+    for (int i = 0; i < done.getStoredCount(); i++) {
+      storage.add(
+          done.getStored(i),
+          i < winner.getOutput().getRunsCount() ? Purpose.MAP_OUTPUT : Purpose.FILE);
+    }
     oust(winners.add(winner), done.getTask());
     boolean pure = kept.entered(winner);
     history.count(winner, splits.bytes(winner.getTask()), share(winner), 1);
@@ -314,12 +318,21 @@ public final class LoggedJob {
 
   /** Whether every task has a winner, and every object of the output still has three copies. */
   public boolean ready() {
-    return winners.complete() && !kept.unchecked() && winners.parts().stream().allMatch(this::safe);
+    return winners.complete() && !kept.unchecked() && published().stream().allMatch(this::safe);
+  }
+
+  /** The winners that wrote the output. */
+  public Collection<Winner> published() {
+    return keepsFiles() ? winners.published() : winners.parts();
+  }
+
+  private boolean keepsFiles() {
+    return spec.getProgram().getStreaming().getKeepFilesCount() > 0;
   }
 
   public LongStream outputObjects() {
-    return winners.parts().stream()
-        .flatMap(part -> Tasks.objects(part.getOutput()).stream())
+    return published().stream()
+        .flatMap(part -> Tasks.lastingObjects(part.getOutput()).stream())
         .mapToLong(Long::longValue);
   }
 
@@ -328,13 +341,18 @@ public final class LoggedJob {
   }
 
   private boolean safe(Winner part) {
-    return Tasks.objects(part.getOutput()).stream().allMatch(id -> storage.copies(id) >= COPIES);
+    return Tasks.lastingObjects(part.getOutput()).stream()
+        .allMatch(id -> storage.copies(id) >= COPIES);
   }
 
   /** Why a job that is {@link #ready} must fail instead of committing; null if it need not. */
   public @Nullable String flaw() {
     if (!winners.audit() || !kept.audit()) {
       return "the winning tasks don't account for each record exactly once";
+    }
+    String misnamed = keepsFiles() ? LeftFiles.flaw(spec, winners.published()) : null;
+    if (misnamed != null) {
+      return misnamed;
     }
     return agreement.conclude(
         IntStream.range(0, splits.files().count()).mapToObj(splits.files()::path).iterator());
@@ -349,6 +367,9 @@ public final class LoggedJob {
     for (List<Winner> part : parts) {
       String name = String.format(Locale.ROOT, format, files.size(), spec.getPartSuffix());
       files.add(file(name, part, reading));
+    }
+    if (keepsFiles()) {
+      files.addAll(LeftFiles.of(spec, winners.published()));
     }
     files.add(file("_SUCCESS", List.of(), reading));
     return files;

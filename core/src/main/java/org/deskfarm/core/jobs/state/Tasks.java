@@ -50,9 +50,21 @@ public final class Tasks {
   public static List<Long> objects(TaskOutput output) {
     List<Long> objects = new ArrayList<>();
     output.getRunsList().forEach(run -> objects.add(run.getObject().getId()));
+    addLasting(output, objects);
+    return objects;
+  }
+
+  /** Of those, what outlasts the job. */
+  public static List<Long> lastingObjects(TaskOutput output) {
+    List<Long> objects = new ArrayList<>();
+    addLasting(output, objects);
+    return objects;
+  }
+
+  private static void addLasting(TaskOutput output, List<Long> objects) {
     output.getChunksList().forEach(chunk -> objects.add(chunk.getObject().getId()));
     output.getFold().getRunsList().forEach(run -> objects.add(run.getObject().getId()));
-    return objects;
+    output.getFilesList().forEach(file -> objects.addAll(objects(file.getChunksList())));
   }
 
   public static List<Long> objects(List<Chunk> chunks) {

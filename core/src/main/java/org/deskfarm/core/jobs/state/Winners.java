@@ -102,7 +102,16 @@ public final class Winners {
     return reduceTasks() == 0 ? maps() : reduces();
   }
 
-  /** The same, file by file. */
+  /** Those, and the maps before them that have kept files. */
+  List<Winner> published() {
+    Stream<Winner> keepers =
+        reduceTasks() == 0
+            ? Stream.empty()
+            : maps().stream().filter(map -> map.getOutput().getFilesCount() > 0);
+    return Stream.concat(keepers, parts().stream()).toList();
+  }
+
+  /** The parts' winners, file by file. */
   List<List<Winner>> files() {
     if (reduceTasks() == 0) {
       return maps().stream().map(List::of).toList();

@@ -224,7 +224,10 @@ final class Outputs {
       return path;
     }
     return node.children().entrySet().stream()
-        .filter(child -> child.getValue().isFolder() || !writtenByJob(child.getValue().packed()))
+        .filter(
+            child ->
+                (child.getValue().isFolder() && !child.getKey().equals(Paths.KEPT_FILES))
+                    || !child.getValue().files().map(Inode::packed).allMatch(this::writtenByJob))
         .map(child -> Paths.join(path, child.getKey()))
         .findFirst()
         .orElse(null);

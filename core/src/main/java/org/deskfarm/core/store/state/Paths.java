@@ -11,6 +11,10 @@ import org.deskfarm.format.WorkBudget;
 /** The rules for names. A tidy path is "/", or names that each follow one "/". */
 public final class Paths {
   public static final String ROOT = "/";
+
+  /** The folder of an output that has the files that its tasks kept. */
+  public static final String KEPT_FILES = "_files";
+
   static final int NAME_BYTES = 255;
   static final int PATH_BYTES = 4096;
   static final int DEPTH = 64;

@@ -114,7 +114,8 @@ final class ModelAttempt extends AttemptSteps {
       after(1, () -> fail(TaskFailure.Blame.HOST, "this PC has no interpreter"));
       return;
     }
-    int factor = slowness * (pc.defect == Pc.Defect.CRAWLS ? 50 : pc.slowness);
+    int items = task.getProgram().getShares() > 0 ? name.getSplitsCount() : 1;
+    int factor = items * slowness * (pc.defect == Pc.Defect.CRAWLS ? 50 : pc.slowness);
     long millis =
         factor
             * (code.taskMillis() / 2 + loop.random().nextLong(code.taskMillis()))
@@ -138,7 +139,7 @@ final class ModelAttempt extends AttemptSteps {
     } else if (Code.fails(task.getProgram())
         && (code.kind() == Code.Kind.BROKEN || step == STEPS)
         && flip == BitFlip.NONE
-        && name.getSplitsList().contains(0)) {
+        && name.getSplitsList().contains(task.getProgram().getShares() * 3 / 4)) {
       fail(TaskFailure.Blame.PROGRAM, "the code is broken");
     } else if (step < STEPS) {
       after(stepMillis, () -> compute(step + 1));

@@ -32,6 +32,9 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
   /** A check stores nothing. */
   TaskOutput map(boolean check) {
     MapTask map = task.getMap();
+    if (task.getProgram().getShares() > 0) {
+      return mapItems();
+    }
     Code code = Code.of(task.getProgram());
     List<List<Long>> splits =
         map.getGenerators() > 0
@@ -57,6 +60,15 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
       return output.build();
     }
     return (task.getReducers() == 0 ? part(output, rows) : shuffle(output, rows)).build();
+  }
+
+  /** It stops early now and then, as for items that prove slow. */
+  private TaskOutput mapItems() {
+    List<Split> shares = task.getMap().getSplitsList();
+    boolean stops = task.getMap().getMayStopEarly() && random.nextInt(3) == 0;
+    int done = stops ? 1 + random.nextInt(shares.size()) : shares.size();
+    var output = TaskOutput.newBuilder().setInputRecords(done).setSplitsLeft(shares.size() - done);
+    return part(output, shares.stream().limit(done).map(ModelQuery::item).toList()).build();
   }
 
   /** Reads one section of each run that was gathered, as a real reduce does. */

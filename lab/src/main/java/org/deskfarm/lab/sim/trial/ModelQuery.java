@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanNode;
+import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.SqlSource;
@@ -73,6 +74,22 @@ final class ModelQuery {
             .setCurrentInput(true);
     query.getProgramBuilder().setQuery(plan).setMemoryBytes(Code.AMPLE_MEMORY);
     return query;
+  }
+
+  /** A Python function's map of so many items, each a share, whose results are stored. */
+  static SubmitJob.Builder ofItems(int items, String output) {
+    var query = SubmitJob.newBuilder().setOutput(output);
+    query.addShippedBuilder().setName("function").setPath(User.CODE_PATH);
+    Program.Builder program = query.getProgramBuilder().addPythons("python3").setShares(items);
+    program.addFunctionColumnsBuilder().setName("record").setType(column(1).getType());
+    QueryPlan.Builder plan = program.getQueryBuilder().addResults(column(1)).addNames("record");
+    plan.addNodesBuilder().addMade(column(1)).getValuesBuilder();
+    return query;
+  }
+
+  /** The result of the item that is this split. */
+  static Row item(Split split) {
+    return new Row(UNDRAWN, split.getSlice(), 0);
   }
 
   /** What a map gives for one split. {@code shared} are the split's own rows. */

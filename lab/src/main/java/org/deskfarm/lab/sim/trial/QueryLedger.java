@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.state.StageIds;
 import org.deskfarm.format.wire.JobRecord;
@@ -108,8 +109,12 @@ final class QueryLedger {
       return;
     }
     trace.note("query", status.getJob(), "is", status.getState(), status.getFailure());
-    running.remove(status.getJob());
     ended.put(status.getJob(), status);
+    if (status.getRetryUntilMillis() != 0) {
+      trace.require(query.spec.getProgram().getShares() > 0, "a query was suspended:", status);
+      return;
+    }
+    running.remove(status.getJob());
     trace.require(
         office.history.books().jobs.keySet().stream()
             .noneMatch(job -> StageIds.isStage(job) && StageIds.shown(job) == status.getJob()),
@@ -156,7 +161,9 @@ final class QueryLedger {
     if (allowed) {
       running.put(
           reply.getJob().getStatus().getJob(),
-          new Query(spec, names.chunks(spec.getInputs(0)), names.chunks(spec.getInputs(1))));
+          spec.getProgram().getShares() > 0
+              ? new Query(spec, List.of(), List.of())
+              : new Query(spec, names.chunks(spec.getInputs(0)), names.chunks(spec.getInputs(1))));
     }
   }
 
@@ -170,9 +177,16 @@ final class QueryLedger {
                 .toList();
     List<Contents.Row> rows =
         chunks.stream().flatMap(id -> office.contents.rows(id).stream()).toList();
+    int items = query.spec.getProgram().getShares();
     trace.require(
-        ModelQuery.isAnswer(
-            rows, office.contents.records(query.first), office.contents.records(query.second)),
+        items > 0
+            ? rows.stream()
+                .map(Contents.Row::record)
+                .sorted()
+                .toList()
+                .equals(LongStream.range(0, items).boxed().toList())
+            : ModelQuery.isAnswer(
+                rows, office.contents.records(query.first), office.contents.records(query.second)),
         "promise 2: query",
         status.getJob(),
         "answered",

@@ -37,7 +37,7 @@ import org.deskfarm.lab.sim.VirtualSeatDisk;
 /** A simulated client. Each operation ends by calling back, whether or not it was refused. */
 final class User {
   static final String NAME = "analyst";
-  private static final String CODE_PATH = "/.code/" + NAME + "/job.jar";
+  static final String CODE_PATH = "/.code/" + NAME + "/job.jar";
   static final ByteString KEY = ByteString.copyFrom(new byte[32]);
   private static final long RETRY_MILLIS = 500;
 
