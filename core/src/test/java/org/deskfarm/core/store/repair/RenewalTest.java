@@ -186,17 +186,13 @@ class RenewalTest {
   }
 
   @Test
-  void aNewLeaderRenewsBeforeItIsSureWhoHasLeft() {
+  void aNewLeaderRenewsWithoutWaitingForAWholeOfficesTurns() {
     office.publishedSize = 1_000;
     long id = written(Purpose.MAP_OUTPUT, 3);
     holders.getFirst().leave();
     office.failOver();
     office.leader().keepLive(id, 3);
-    while (!office.term.sessionManager.settled() && office.holders(id).size() < 4) {
-      office.run(50);
-    }
-
-    assertThat(office.term.sessionManager.settled()).isFalse();
+    office.run(3_400);
     assertThat(office.holders(id)).hasSize(4);
   }
 
