@@ -9,6 +9,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -22,13 +23,19 @@ import org.slf4j.LoggerFactory;
 /**
  * A {@link Directory}'s memory in a file, written in the background a second after a change. While
  * only the newest commit keeps changing, as it does throughout a job, that is put off for up to ten
- * seconds. It holds only hints, so a file that is missing, damaged or can't be written is no error.
+ * seconds. In a large office, some peers write in each second, and the others later. It holds only
+ * hints, so a file that is missing, damaged or can't be written is no error.
  */
 public final class DirectoryFile implements Directory.Memory, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryFile.class);
   private static final String VERSION = "deskfarm-directory-1";
 
   private static final int LONGEST_WAIT_SECONDS = 10;
+
+  /** So many of an office's peers have a change on disk after each second. */
+  private static final int WRITERS_PER_SECOND = 15;
+
+  private static final int LONGEST_TURN_SECONDS = 300;
 
   private final @Nullable Path file;
   private final String cluster;
@@ -39,6 +46,7 @@ public final class DirectoryFile implements Directory.Memory, AutoCloseable {
           Thread.ofPlatform().name("directory").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
+  private volatile boolean takesTurn;
   private volatile Seating written = Seating.getDefaultInstance();
 
   /** With no file, it remembers nothing. What another cluster left in the file is ignored. */
@@ -67,9 +75,28 @@ public final class DirectoryFile implements Directory.Memory, AutoCloseable {
 
   @Override
   public void save(Seating seating) {
-    if (unsaved.getAndSet(seating) == null) {
-      writeOnceSteady(seating, 1);
+    int turns = Math.min(seating.getSize() / WRITERS_PER_SECOND, LONGEST_TURN_SECONDS);
+    boolean mayWait = turns > LONGEST_WAIT_SECONDS && onlyDrifts(seating);
+    if (unsaved.getAndSet(seating) == null || (takesTurn && !mayWait)) {
+      takesTurn = mayWait;
+      if (mayWait) {
+        var _ =
+            writer.schedule(
+                this::write, 1 + ThreadLocalRandom.current().nextInt(turns), TimeUnit.SECONDS);
+      } else {
+        writeOnceSteady(seating, 1);
+      }
     }
+  }
+
+  /** Whether no more than the newest commit and the seats have changed, which others know too. */
+  private boolean onlyDrifts(Seating seating) {
+    Seating last = written;
+    return last.getSeatsCount() > 0
+        && seating.getEpoch() == last.getEpoch()
+        && seating.getSeen().getEpoch() == last.getSeen().getEpoch()
+        && seating.getLastSwitch().equals(last.getLastSwitch())
+        && seating.getVoidEpochsList().equals(last.getVoidEpochsList());
   }
 
   private void writeOnceSteady(Seating earlier, int seconds) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Seating;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,6 +25,21 @@ class DirectoryFileTest {
           Thread.sleep(20);
         }
         assertThat(memory.load().getTerm()).isEqualTo(3);
+      }
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aLargeOfficesPeerThatAwaitsItsTurnStillNotesANewEpochAtOnce(@TempDir Path folder) throws Exception {
+    try (var memory = new DirectoryFile(folder.resolve("directory"), ofANewCluster())) {
+      var seating = Seating.newBuilder().setSize(10_000).addSeats(Contact.getDefaultInstance());
+      for (int epoch = 1; epoch <= 2; epoch++) {
+        memory.save(seating.setEpoch(epoch).build());
+        while (memory.load().getEpoch() != epoch) {
+          Thread.sleep(20);
+        }
+        memory.save(seating.setRevision(epoch).build());
       }
     }
   }
