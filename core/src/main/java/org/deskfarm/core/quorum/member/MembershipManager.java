@@ -54,6 +54,9 @@ final class MembershipManager {
    */
   private static final int EVENING_STEPS = 12;
 
+  /** A look for better seats weighs every peer, so it is rarer where there are thousands. */
+  private static final long SURVEY_MILLIS_PER_PEER = 2;
+
   /** How many peers a seating names besides the members. */
   private static final int PEERS_NAMED = 64;
 
@@ -87,6 +90,7 @@ final class MembershipManager {
   private long beatAt;
   private long remindAt;
   private long tidyAt;
+  private long surveyAt;
   private int eveningSteps = EVENING_STEPS;
   private boolean evening;
   private boolean planPending;
@@ -343,8 +347,11 @@ final class MembershipManager {
       remindAt = loop.now() + REMIND_MILLIS;
       consensus.remind();
       readdress();
-      heedQuarantine();
-      evening = leadership != null && eveningSteps > 0 && wantsEvening(newPlan(leadership));
+      if (loop.now() >= surveyAt) {
+        heedQuarantine();
+        evening = leadership != null && eveningSteps > 0 && wantsEvening(newPlan(leadership));
+        surveyAt = evening ? 0 : loop.now() + SURVEY_MILLIS_PER_PEER * seating.getSize();
+      }
     }
   }
 

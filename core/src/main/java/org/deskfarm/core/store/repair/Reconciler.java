@@ -100,9 +100,7 @@ public final class Reconciler {
     if (difference == 0) {
       forgetDifferences();
     }
-    if (discards != catalogue.leases.discards
-        || excusedLeases.entrySet().stream()
-            .anyMatch(lease -> catalogue.leases.breadth(lease.getKey()) < lease.getValue())) {
+    if (discards != catalogue.leases.discards || anyExcuseHasLapsed()) {
       askForInventory();
     } else if (difference == excused) {
       // The disk has only what is excused beyond the catalogue, so other trimmed copies are gone.
@@ -116,6 +114,15 @@ public final class Reconciler {
                 ANY_MISMATCH_MILLIS, ANY_MISMATCH_MILLIS_PER_OBJECT * table.count(member.peer))) {
       askForInventory();
     }
+  }
+
+  private boolean anyExcuseHasLapsed() {
+    for (Map.Entry<Integer, Integer> lease : excusedLeases.entrySet()) {
+      if (catalogue.leases.breadth(lease.getKey()) < lease.getValue()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public void inventory(Inventory inventory) {

@@ -163,7 +163,8 @@ public final class RedundancyMonitor {
     for (; looks < LOOKS_PER_TICK / slowdown && hurried > 0; looks++) {
       sweepOn(now);
     }
-    for (int i = 0; i < SWEEP_ROWS_PER_TICK / slowdown && now >= sweepAt; i++) {
+    // Nothing points to these rows, so they give way to a job twice over.
+    for (int i = 0; i < SWEEP_ROWS_PER_TICK / slowdown / slowdown && now >= sweepAt; i++) {
       sweepOn(now);
     }
     sweeping = false;

@@ -262,7 +262,8 @@ public final class Repairer {
         return;
       }
     }
-    if (linksAlone && waits == WAITS) {
+    // To find that parity must wait takes a look at its whole group, and a job needs the leader.
+    if ((linksAlone || (shuffling && line.need == Need.PARITY)) && waits == WAITS) {
       bookedOut.add(line);
     }
   }

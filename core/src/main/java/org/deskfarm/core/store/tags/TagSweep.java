@@ -38,9 +38,9 @@ public final class TagSweep {
   /**
    * A large job needs the leader. A sweep of so few objects is soon over, and doesn't slow down.
    */
-  private static final int FEW_OBJECTS = 100_000;
+  private static final int FEW_OBJECTS = 20_000;
 
-  private static final int SHUFFLING_SLOWDOWN = 5;
+  private static final int SHUFFLING_SLOWDOWN = 10;
   private static final long REST_MILLIS = 1_000;
 
   /** The lists of one sweep have about so many tags in all, unless one alone has more. */
