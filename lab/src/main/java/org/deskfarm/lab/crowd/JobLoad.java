@@ -24,7 +24,7 @@ public final class JobLoad {
   }
 
   /** As in 800 GB of the risk job. */
-  private static final double MAPS_PER_RANGE = 22.5;
+  private static final double CHUNKS_PER_RANGE = 22.5;
 
   /** The leader meets its fate when this part of the maps is stored. */
   private static final double FATEFUL_SHARE = 0.3;
@@ -35,16 +35,18 @@ public final class JobLoad {
   private static final int SMALL_JOBS = 10;
 
   private final Bed bed;
+  private final int chunks;
   private final int maps;
 
-  private JobLoad(Bed bed, int maps) {
+  private JobLoad(Bed bed, int chunks, int maps) {
+    this.chunks = chunks;
     this.bed = bed;
     this.maps = maps;
   }
 
   /**
-   * Takes deskfarm's launcher, the folder of a {@link SeededHistory} with a chunk for each map, the
-   * workplace, how many real peers, stand-ins and maps, and then the leader's fate in each job.
+   * Takes deskfarm's launcher, the folder of a {@link SeededHistory}, the workplace, how many real
+   * peers, stand-ins, chunks and maps, and then the leader's fate in each job.
    */
   public static void main(String[] arguments)
       throws IOException, InterruptedException, ExecutionException {
@@ -56,12 +58,12 @@ public final class JobLoad {
             Integer.parseInt(arguments[3]),
             Integer.parseInt(arguments[4]),
             List.of());
-    var load = new JobLoad(bed, Integer.parseInt(arguments[5]));
+    var load = new JobLoad(bed, Integer.parseInt(arguments[5]), Integer.parseInt(arguments[6]));
     bed.awaitPresent(0);
     bed.arrive(bed.crowd.size, ARRIVAL_PER_PEER.multipliedBy(bed.crowd.size));
     load.rest();
     System.out.println(JobMeter.HEADING);
-    for (String fate : List.of(arguments).subList(6, arguments.length)) {
+    for (String fate : List.of(arguments).subList(7, arguments.length)) {
       load.play(Fate.valueOf(fate.toUpperCase(Locale.ROOT)));
     }
   }
@@ -84,7 +86,7 @@ public final class JobLoad {
     var _ = bed.crowd.tallies.take();
     meter.sample();
     meter.ledFrom(0, leader);
-    var job = start("/claims", "/output", maps, (int) (maps / MAPS_PER_RANGE));
+    var job = start("/claims", "/output", maps, (int) (chunks / CHUNKS_PER_RANGE));
     List<FutureTask<Double>> small = new ArrayList<>();
     int lostAt = 0;
     while (!job.isDone()) {

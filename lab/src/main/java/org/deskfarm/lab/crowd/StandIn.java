@@ -18,6 +18,7 @@ import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.format.wire.TrunkUse;
 import org.deskfarm.lab.pc.DiskOrders;
 import org.deskfarm.lab.pc.ObjectDisk;
 import org.deskfarm.lab.sim.NoSeatFiles;
@@ -33,6 +34,7 @@ final class StandIn implements Directory.Memory {
   static final String PREFIX = "pc";
 
   private static final long DISK_BYTES = 150_000_000_000L;
+  private static final long TRUNK_BYTES_PER_MILLI = 60;
 
   final Workplace workplace;
   final PeerInfo info;
@@ -112,6 +114,7 @@ final class StandIn implements Directory.Memory {
     private final Transport transport;
     private final Node node;
     private volatile boolean over;
+    private long trunkCountedAt = sharedLoop.now();
 
     Stay(List<Contact> seeds) throws IOException {
       super(objects);
@@ -156,6 +159,20 @@ final class StandIn implements Directory.Memory {
             write(order.getObject());
             announce(order.getObject().getId());
           });
+    }
+
+    /** A real peer's every report has this, and a busy one's shows some traffic. */
+    @Override
+    public List<TrunkUse> takeTrunkUses() {
+      long millis = now() - trunkCountedAt;
+      trunkCountedAt = now();
+      var use = TrunkUse.newBuilder().setControlBytes(millis);
+      if (node.working()) {
+        use.setMillis((int) millis)
+            .setSentBytes(TRUNK_BYTES_PER_MILLI * millis)
+            .setReceivedBytes(TRUNK_BYTES_PER_MILLI * millis);
+      }
+      return List.of(use.build());
     }
 
     @Override
