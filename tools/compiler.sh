@@ -1,6 +1,14 @@
 # shellcheck shell=bash disable=SC2034 # The launchers read compiler_options.
 # Sourced by both launchers. journal/compilers.md has the measurements.
 
+# Whether the peer with these settings is one of the few that have both compilers, for when they lead.
+# Compilers.java chooses likewise for a desktop's peer. See journal/leaders-compiler.md.
+may_lead() {
+  grep -qsx 'compilers *= *both' "$1" && return
+  ! grep -qs '^compilers *=' "$1" && grep -qsx 'may_hold_seat *= *true' "$1" || return 1
+  grep -qx 'founder *= *true' "$1" || (($(grep '^name *=' "$1" | cksum | cut -d ' ' -f 1) % 16 == 0))
+}
+
 # Takes the command line, and sets compiler_options. Only a command that works through much data
 # itself repays the time of the JVM's optimising compiler.
 choose_compiler() {
@@ -10,10 +18,13 @@ choose_compiler() {
     if [[ $1 == *=* || $# == 1 ]]; then shift; else shift 2; fi
   done
   case ${1:-} in
-    # A few peers have both compilers, for when they lead. `peer join` chooses which.
     peer)
-      grep -qsx 'compilers *= *both' "${4:-/var/lib/deskfarm}/peer.properties" ||
+      if [[ ${2:-} == run ]] && may_lead "${4:-/var/lib/deskfarm}/peer.properties"; then
+        # A new leader then has its code in half the time, and that is as fast.
+        compiler_options+=(-XX:InlineSmallCode=500 -XX:FreqInlineSize=150)
+      else
         compiler_options=(-XX:TieredStopAtLevel=1)
+      fi
       ;;
     # It runs all day beside an analyst's own programs, and garbage would fill any heap.
     gateway) compiler_options+=(-Xmx640m -Xms48m -Xmn32m -XX:MaxHeapFreeRatio=40 -XX:-ShrinkHeapInSteps) ;;

@@ -31,7 +31,8 @@ class DirectoryFileTest {
 
   @Test
   @Timeout(60)
-  void aLargeOfficesPeerThatAwaitsItsTurnStillNotesANewEpochAtOnce(@TempDir Path folder) throws Exception {
+  void aLargeOfficesPeerThatAwaitsItsTurnStillNotesANewEpochAtOnce(@TempDir Path folder)
+      throws Exception {
     try (var memory = new DirectoryFile(folder.resolve("directory"), ofANewCluster())) {
       var seating = Seating.newBuilder().setSize(10_000).addSeats(Contact.getDefaultInstance());
       for (int epoch = 1; epoch <= 2; epoch++) {

@@ -191,7 +191,7 @@ final class PeerOptions {
     }
     others.put("owner", noOwner ? "none" : "desktop");
     others.put("confine_jobs", "" + confined);
-    others.putIfAbsent(Compilers.SETTING, Compilers.settingFor(name(), mayHoldSeat, founder));
+
     new PeerConfig(
             contact(),
             listenHost,

@@ -65,22 +65,67 @@ class SeatMovesTest {
     assertThat(client.await(false, 60_000)).as("an answer from the majority").isPresent();
   }
 
-  @ParameterizedTest
-  @CsvSource({"299, false", "300, true"})
-  void aLargeOfficeMovesItsFollowersSeatsToOptimisedPcs(int eligible, boolean moved) {
+  @Test
+  void seatsMoveToOptimisedPcsUnlessThoseAreAwayMoreThanMost() {
     var office = new Office(1, 48);
     List<Pc> members = office.members();
-    office.pcs.stream()
-        .filter(pc -> !members.contains(pc) && Integer.parseInt(pc.name()) % 2 == 0)
-        .forEach(pc -> pc.info = pc.info.toBuilder().setOptimised(true).build());
-    office.absentDesktops = eligible - office.size();
-    Client client = office.client().keepBusy(200);
+    List<Pc> outsiders = office.pcs.stream().filter(pc -> !members.contains(pc)).toList();
+    List<Pc> followers = office.followers();
+    Client client = office.client().keepBusy(20);
+    office.timeline.runFor(1_000);
     long start = office.timeline.millis();
-    office.timeline.runFor(90_000);
 
-    assertThat(office.followers()).allMatch(pc -> pc.info.getOptimised() == moved);
-    assertThat(office.followers()).hasSize(8);
+    List<PeerInfo> steadiestFirst = office.leader().tally.leadership.candidates();
+    office.pcs.stream()
+        .filter(pc -> steadiestFirst.indexOf(pc.info) >= 24)
+        .filter(outsiders::contains)
+        .forEach(SeatMovesTest::optimise);
+    office.timeline.runFor(40_000);
+    assertThat(office.followers()).isEqualTo(followers);
+
+    outsiders.forEach(SeatMovesTest::optimise);
+    office.timeline.runFor(90_000);
+    assertThat(office.followers())
+        .hasSize(8)
+        .filteredOn(pc -> pc.info.getOptimised())
+        .hasSizeGreaterThan(5);
     assertThat(Trials.longestGap(client, start, office.timeline.millis())).isLessThan(500);
+  }
+
+  private static void optimise(Pc pc) {
+    pc.info = pc.info.toBuilder().setOptimised(true).build();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 5", "400, 6", "600, 7"})
+  void aLargerOfficeOutlivesTheLossOfMoreSeatsAtOnce(int eligible, int lost) {
+    var office = new Office(1, 32);
+    office.absentDesktops = eligible - office.size();
+    office.timeline.runFor(5_000);
+    Client client = office.client();
+    client.change();
+    Stream.concat(Stream.of(office.leader()), office.followers().stream())
+        .limit(lost)
+        .toList()
+        .forEach(Pc::cutPower);
+
+    assertThat(client.await(true, 5_000)).isPresent();
+  }
+
+  @Test
+  void aSuccessorSoonReplacesTheSeatsThatFellAsleepWithItsLeader() {
+    var office = new Office(1, 24);
+    office.claimedSize = 4_000;
+    Client client = office.client();
+    office.timeline.runFor(10_000);
+    List<Pc> followers = office.followers();
+    office.leader().freezeFor(90_000);
+    followers.subList(5, 8).forEach(pc -> pc.freezeFor(90_000));
+    office.timeline.runUntil(() -> office.reigns > 1, 5_000);
+    office.timeline.runFor(1_000);
+    followers.get(4).freezeFor(90_000);
+
+    assertThat(client.await(true, 5_000)).isPresent();
   }
 
   private static void loseTheThirdDuringAMove(Consumer<Pc> stop) {

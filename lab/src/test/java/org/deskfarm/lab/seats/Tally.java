@@ -41,6 +41,8 @@ final class Tally implements Replica {
   /** A record of this user's ends the process that applies it. */
   static final String POISONER = "poisoner";
 
+  Leadership leadership;
+
   private final Office office;
   private final Runnable die;
   private final Loop loop;
@@ -144,84 +146,88 @@ final class Tally implements Replica {
   public Leadership lead(Log log) {
     office.leads(log);
     this.log = log;
-    return new Leadership() {
-      // Those who have said hello, in place of a roster.
-      private final Map<Link, PeerInfo> present = new LinkedHashMap<>();
+    leadership =
+        new Leadership() {
+          // Those who have said hello, in place of a roster.
+          private final Map<Link, PeerInfo> present = new LinkedHashMap<>();
 
-      private final Map<Link, Long> heardAt = new HashMap<>();
+          private final Map<Link, Long> heardAt = new HashMap<>();
 
-      @Override
-      public void receive(Link from, Message message) {
-        if (message.hasHello()) {
-          present.put(from, message.getHello().getInfo());
-          heardAt.put(from, loop.now());
-          var orders = Orders.newBuilder().setSeen(log.position()).setSeating(log.seating());
-          from.send(Message.newBuilder().setOrders(orders).build());
-          return;
-        }
-        RequestId id = message.getRequest().getId();
-        Consumer<Reply.Builder> answer =
-            reply ->
-                from.send(
-                    Message.newBuilder().setReply(reply.setId(id).setSeen(log.position())).build());
-        if (message.getRequest().hasStatus()) {
-          log.read(
-              () -> {
-                Reply.Builder reply = reply();
-                log.whenKept(() -> answer.accept(reply));
-              });
-        } else if (message.getRequest().getJob().hasWatch()) {
-          log.read(
-              () ->
-                  log.whenKept(
-                      DurabilityLevel.of(message.getRequest(), COMMITTED),
-                      () -> answer.accept(COMMITTED.toBuilder())));
-        } else {
-          var record = LogRecord.newBuilder().setRequest(id).setTimeMillis(loop.wallClock());
-          log.append(
-              record.build(),
-              reply ->
-                  log.whenKept(
-                      DurabilityLevel.of(message.getRequest(), reply),
-                      () -> answer.accept(reply.toBuilder())));
-        }
-      }
+          @Override
+          public void receive(Link from, Message message) {
+            if (message.hasHello()) {
+              present.put(from, message.getHello().getInfo());
+              heardAt.put(from, loop.now());
+              var orders = Orders.newBuilder().setSeen(log.position()).setSeating(log.seating());
+              from.send(Message.newBuilder().setOrders(orders).build());
+              return;
+            }
+            RequestId id = message.getRequest().getId();
+            Consumer<Reply.Builder> answer =
+                reply ->
+                    from.send(
+                        Message.newBuilder()
+                            .setReply(reply.setId(id).setSeen(log.position()))
+                            .build());
+            if (message.getRequest().hasStatus()) {
+              log.read(
+                  () -> {
+                    Reply.Builder reply = reply();
+                    log.whenKept(() -> answer.accept(reply));
+                  });
+            } else if (message.getRequest().getJob().hasWatch()) {
+              log.read(
+                  () ->
+                      log.whenKept(
+                          DurabilityLevel.of(message.getRequest(), COMMITTED),
+                          () -> answer.accept(COMMITTED.toBuilder())));
+            } else {
+              var record = LogRecord.newBuilder().setRequest(id).setTimeMillis(loop.wallClock());
+              log.append(
+                  record.build(),
+                  reply ->
+                      log.whenKept(
+                          DurabilityLevel.of(message.getRequest(), reply),
+                          () -> answer.accept(reply.toBuilder())));
+            }
+          }
 
-      @Override
-      public void broken(Link link) {
-        present.remove(link);
-      }
+          @Override
+          public void broken(Link link) {
+            present.remove(link);
+          }
 
-      @Override
-      public List<PeerInfo> candidates() {
-        return present().stream().filter(PeerInfo::getMayHoldSeat).toList();
-      }
+          @Override
+          public List<PeerInfo> candidates() {
+            return present().stream().filter(PeerInfo::getMayHoldSeat).toList();
+          }
 
-      @Override
-      public List<PeerInfo> present() {
-        present.keySet().removeIf(link -> loop.now() - heardAt.get(link) > 2_000);
-        return List.copyOf(present.values());
-      }
+          @Override
+          public List<PeerInfo> present() {
+            present.keySet().removeIf(link -> loop.now() - heardAt.get(link) > 2_000);
+            return List.copyOf(present.values());
+          }
 
-      @Override
-      public int eligible() {
-        return office.desktops().size() + office.absentDesktops - office.revoked.size();
-      }
+          @Override
+          public int eligible() {
+            return office.desktops().size() + office.absentDesktops - office.revoked.size();
+          }
 
-      @Override
-      public int members() {
-        return office.claimedSize;
-      }
+          @Override
+          public int members() {
+            return office.claimedSize;
+          }
 
-      @Override
-      public boolean isRevoked(String peer) {
-        return office.revoked.contains(peer);
-      }
+          @Override
+          public boolean isRevoked(String peer) {
+            return office.revoked.contains(peer);
+          }
 
-      @Override
-      public void depose() {
-        office.deposed(log);
-      }
-    };
+          @Override
+          public void depose() {
+            office.deposed(log);
+          }
+        };
+    return leadership;
   }
 }

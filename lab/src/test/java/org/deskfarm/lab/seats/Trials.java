@@ -145,6 +145,38 @@ final class Trials {
   }
 
   /**
+   * The longest wait for a commit while 30% crash or fall asleep within the span, in an office of
+   * this size. With {@code teams}, those on one switch go together.
+   */
+  static long waveStallMillis(
+      long seed, int size, long spanMillis, boolean asleep, boolean teams, boolean saturated) {
+    var office = new Office(seed, 48);
+    office.claimedSize = size;
+    office.absentDesktops = size - office.size();
+    office.timeline.runFor(5_000);
+    if (saturated) {
+      office.saturate();
+    }
+    Client client = office.client().keepBusy(200);
+    office.timeline.runFor(2_000);
+    RandomGenerator random = new SplittableRandom(seed);
+    Map<String, Long> goesAt = new HashMap<>();
+    for (Pc pc : office.pcs) {
+      long at =
+          goesAt.computeIfAbsent(
+              teams ? pc.info.getSwitchName() : pc.name(),
+              _ -> random.nextDouble() < 0.3 ? random.nextLong(1 + spanMillis) : -1);
+      if (at >= 0) {
+        office.timeline.after(at, asleep ? () -> pc.freezeFor(90_000) : pc::crash);
+      }
+    }
+    long start = office.timeline.millis();
+    office.timeline.runFor(spanMillis + 12_000);
+    office.assertOneHistory();
+    return longestGap(client, start, office.timeline.millis());
+  }
+
+  /**
    * Half a minute of every fault that the seats promise to survive, on a bad network. Then all is
    * mended, and the cluster must work. Returns a digest of the run.
    */

@@ -55,7 +55,7 @@ public final class Shift {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-    command.add(Compilers.option(folder));
+    command.addAll(Compilers.options(folder));
     String cache = System.getProperty(CACHE_PROPERTY);
     if (cache != null) {
       command.add("-XX:AOTCache=" + cache);

@@ -185,9 +185,11 @@ final class FollowerProgress {
     return seen != null && seen.link != null && seen.standing == SeatEcho.Standing.RETIRING;
   }
 
-  private long patienceMillis(Seen seen, long allowance) {
+  private long patienceMillis(Member member, Seen seen, long allowance) {
     if (seen.link == null) {
-      return allowance + SILENT_MILLIS;
+      // The election has connected a new leader to every voter that is awake.
+      return (consensus.membership().getVotersList().contains(member) ? 0 : allowance)
+          + SILENT_MILLIS;
     }
     return seen.everReady
         ? Math.clamp(
@@ -218,7 +220,7 @@ final class FollowerProgress {
         || seen.standing == SeatEcho.Standing.RETIRING) {
       return Health.GONE;
     } else if (seen.standing == SeatEcho.Standing.DORMANT
-        || !aliveWithin(seen, patienceMillis(seen, allowance))) {
+        || !aliveWithin(seen, patienceMillis(member, seen, allowance))) {
       return Health.SILENT;
     } else if (seen.standing == SeatEcho.Standing.LAPSED) {
       return Health.LAPSED;

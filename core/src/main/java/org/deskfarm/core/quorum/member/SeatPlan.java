@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,14 +30,13 @@ import org.jspecify.annotations.Nullable;
  * Who should vote, stand by and be invited, given how the members are doing now. It only decides.
  */
 final class SeatPlan {
+  private static final int USUAL_VOTERS = 9;
+
   /** With five voters, a commit is still on three disks, as a file is. */
   private static final int FEWEST_IN_A_SHORTAGE = 5;
 
   /** A PC that computes wrongly is a worse choice than any that doesn't. */
   private static final int QUARANTINE_CROWDING = 100_000;
-
-  /** With fewer peers, any leader keeps up, and too few might have the optimising compiler. */
-  private static final int LARGE_OFFICE = 300;
 
   /** More than the switches that a seat could share, and less than a floor. */
   private static final int UNOPTIMISED_CROWDING = 5;
@@ -48,12 +48,13 @@ final class SeatPlan {
   private final Set<String> memberNames;
   private final int wanted;
   private final int wantedMembers;
-  private final boolean large;
+
   private final Predicate<String> unwilling;
   private final Predicate<String> revoked;
   private final Supplier<List<PeerInfo>> source;
   private @Nullable Map<String, PeerInfo> candidates;
   private @Nullable Tier spreadOver;
+  private final Set<String> optimised = new HashSet<>();
 
   /** {@code candidates} is asked only if there is a choice to make, since it lists every peer. */
   SeatPlan(
@@ -72,9 +73,9 @@ final class SeatPlan {
     voters = membership.getVotersList();
     standbys = membership.getStandbysList();
     wanted = votersFor(eligiblePeers);
-    wantedMembers = wanted + standbysFor(eligiblePeers);
+    wantedMembers =
+        Math.max(wanted + 2, Math.min(wanted, USUAL_VOTERS) + standbysFor(eligiblePeers));
     source = candidates;
-    large = eligiblePeers >= LARGE_OFFICE;
   }
 
   /** The more peers a leader serves, the longer a newcomer loads (journal/slow-standbys.md). */
@@ -82,9 +83,12 @@ final class SeatPlan {
     return Math.min(2 + peers / 100, 8);
   }
 
-  /** More than nine would gain little (journal/mornings.md). */
+  /** Beyond nine, those vote that would have the log anyway (journal/seats-in-an-exodus.md). */
   private static int votersFor(int peers) {
-    return peers < 3 ? 1 : peers < 5 ? 3 : peers < 9 ? 5 : peers < 16 ? 7 : 9;
+    if (peers >= 100) {
+      return peers < 400 ? 11 : peers < 600 ? 13 : 15;
+    }
+    return peers < 3 ? 1 : peers < 5 ? 3 : peers < 9 ? 5 : peers < 16 ? 7 : USUAL_VOTERS;
   }
 
   /**
@@ -247,8 +251,7 @@ final class SeatPlan {
   }
 
   private boolean slow(String name) {
-    PeerInfo peer = candidates().get(name);
-    return large && peer != null && !peer.getOptimised();
+    return candidates().containsKey(name) && !optimised.contains(name);
   }
 
   /** Whether the leader has been set aside for computing wrongly, and a sound voter could lead. */
@@ -285,7 +288,7 @@ final class SeatPlan {
             candidates().entrySet().stream()
                 .filter(peer -> !isMember(peer.getKey()) && wanted.test(peer.getKey()))
                 .map(Map.Entry::getValue)
-                .sorted(Comparator.comparing(peer -> large && !peer.getOptimised())))
+                .sorted(Comparator.comparing(peer -> slow(peer.getContact().getName()))))
         .stream()
         .map(peer -> peer.getContact().getName())
         .filter(this::mayVote);
@@ -331,8 +334,15 @@ final class SeatPlan {
   private Map<String, PeerInfo> candidates() {
     if (candidates == null) {
       candidates = new LinkedHashMap<>();
-      for (PeerInfo peer : source.get()) {
-        candidates.put(peer.getContact().getName(), peer);
+      List<PeerInfo> steadiestFirst = source.get();
+      for (PeerInfo peer : steadiestFirst) {
+        String name = peer.getContact().getName();
+        // Speed is not worth a seat on a PC that is away more than most.
+        if (peer.getOptimised()
+            && (isMember(name) || 2 * candidates.size() < steadiestFirst.size())) {
+          optimised.add(name);
+        }
+        candidates.put(name, peer);
       }
     }
     return candidates;
