@@ -14,7 +14,7 @@ public final class Buffers extends AbstractByteBufAllocator {
   public static final Buffers SHARED = new Buffers(48 << 20);
 
   private static final int SMALLEST_BYTES = 256;
-  private static final int LARGEST_BYTES = 1 << 20;
+  private static final int LARGEST_BYTES = 2 << 20;
 
   private final long mostSpareBytes;
 

@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PieceSender implements AutoCloseable {
   private static final int BATCH_BYTES = 256 << 10;
+  
+  /** Each read may cost a seek, and a second one has the system read ahead what nobody wants. */
+  private static final int LONGEST_READ_BYTES = 2 << 20;
+
   private static final int MOST_PIECES_IN_A_BATCH = 4_096;
 
   private final LocalStore store;
@@ -171,17 +175,33 @@ public final class PieceSender implements AutoCloseable {
     begun = true;
     if (length > BATCH_BYTES) {
       lengths.sendAhead();
-      stream.send(file, position, length);
-      return;
+      sendInLongReads(id, file, position, length);
+    } else {
+      read(id, file, position, batch.limit(batch.position() + (int) length));
+      batch.limit(BATCH_BYTES);
     }
-    int start = batch.position();
-    batch.limit(start + (int) length);
-    while (batch.hasRemaining()) {
-      if (file.read(batch, position + batch.position() - start) < 0) {
+  }
+
+  private void sendInLongReads(long id, FileChannel file, long position, long length) throws IOException {
+    int size = (int) Math.min(length, LONGEST_READ_BYTES);
+    ByteBuf room = Buffers.SHARED.directBuffer(size);
+    try {
+      ByteBuffer block = room.nioBuffer(0, size).slice();
+      for (long sent = 0; sent < length; sent += size) {
+        read(id, file, position + sent, block.clear().limit((int) Math.min(size, length - sent)));
+        stream.send(block.flip());
+      }
+    } finally {
+      room.release();
+    }
+  }
+
+  private static void read(long id, FileChannel file, long position, ByteBuffer into) throws IOException {
+    for (int start = into.position(); into.hasRemaining(); ) {
+      if (file.read(into, position + into.position() - start) < 0) {
         throw new DamagedObjectException(id, "it is cut short");
       }
     }
-    batch.limit(BATCH_BYTES);
   }
 
   private void flush() throws IOException {
