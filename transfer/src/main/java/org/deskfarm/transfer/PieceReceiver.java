@@ -33,6 +33,8 @@ final class PieceReceiver implements AutoCloseable {
   /** So that progress shows even on a slow link. */
   private static final int MOST_AWAITED_BYTES = 128 << 10;
 
+  private record Awaited(int run, Extent.Builder piece) {}
+
   private record Whole(int run, List<Extent.Builder> pieces) {}
 
   private final BulkStream stream;
@@ -49,9 +51,10 @@ final class PieceReceiver implements AutoCloseable {
   private final List<List<Extent.Builder>> unwritten = new ArrayList<>();
 
   /** The last of those, whose bytes have yet to be taken from the stream. */
-  private final List<Extent.Builder> awaited = new ArrayList<>();
+  private final List<Awaited> awaited = new ArrayList<>();
 
   private int awaitedBytes;
+
   private final List<Whole> untold = new ArrayList<>();
   private long flushedAt = System.nanoTime();
 
@@ -83,9 +86,10 @@ final class PieceReceiver implements AutoCloseable {
     } catch (BulkStream.Broken | DamagedObjectException e) {
       // The runs that came whole and sound before this still count.
       if (!awaited.isEmpty()) {
-        long firstLacking = awaited.getFirst().getPosition();
+        int firstRun = awaited.getFirst().run;
+        long firstLacking = awaited.getFirst().piece.getPosition();
         unwritten.forEach(pieces -> pieces.removeIf(piece -> piece.getPosition() >= firstLacking));
-        untold.removeIf(whole -> whole.pieces.stream().anyMatch(awaited::contains));
+        untold.removeIf(whole -> whole.run >= firstRun);
       }
       flush();
       throw e;
@@ -122,7 +126,7 @@ final class PieceReceiver implements AutoCloseable {
         Bytes bytes = Bytes.of(stream, length).checkedBy(verifierOf(piece)).countedBy(progress);
         piece.setFile(file.toString()).setPosition(files.append(file, length, bytes));
       } else {
-        awaited.add(piece.setPosition(batch.position() + awaitedBytes));
+        awaited.add(new Awaited(run, piece.setPosition(batch.position() + awaitedBytes)));
         awaitedBytes += (int) length;
         unwritten.get(place).add(piece);
       }
@@ -138,7 +142,8 @@ final class PieceReceiver implements AutoCloseable {
     awaitedBytes = 0;
     int sound = 0;
     try {
-      for (Extent.Builder piece : awaited) {
+      for (Awaited each : awaited) {
+        Extent.Builder piece = each.piece;
         ObjectVerifier verifier = verifierOf(piece);
         verifier.update(batch.slice((int) piece.getPosition(), (int) piece.getLength()));
         verifier.finish();

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PieceSender implements AutoCloseable {
   private static final int BATCH_BYTES = 256 << 10;
-  
+
   /** Each read may cost a seek, and a second one has the system read ahead what nobody wants. */
   private static final int LONGEST_READ_BYTES = 2 << 20;
 
@@ -182,7 +182,8 @@ public final class PieceSender implements AutoCloseable {
     }
   }
 
-  private void sendInLongReads(long id, FileChannel file, long position, long length) throws IOException {
+  private void sendInLongReads(long id, FileChannel file, long position, long length)
+      throws IOException {
     int size = (int) Math.min(length, LONGEST_READ_BYTES);
     ByteBuf room = Buffers.SHARED.directBuffer(size);
     try {
@@ -196,7 +197,8 @@ public final class PieceSender implements AutoCloseable {
     }
   }
 
-  private static void read(long id, FileChannel file, long position, ByteBuffer into) throws IOException {
+  private static void read(long id, FileChannel file, long position, ByteBuffer into)
+      throws IOException {
     for (int start = into.position(); into.hasRemaining(); ) {
       if (file.read(into, position + into.position() - start) < 0) {
         throw new DamagedObjectException(id, "it is cut short");
