@@ -5,6 +5,7 @@
     farm.map(simulate, range(200))
 """
 
+from ._changes import Change
 from ._connection import Connection, connect
 from ._cursor import (BINARY, DATETIME, NUMBER, ROWID, STRING, Binary, Cursor, Date, DateFromTicks, Time,
                       TimeFromTicks, Timestamp, TimestampFromTicks)
@@ -19,7 +20,8 @@ threadsafety = 2
 paramstyle = "qmark"
 
 __all__ = [
-    "connect", "Connection", "Query", "Table", "Cursor", "Run", "Failure", "apilevel", "threadsafety", "paramstyle",
+    "connect", "Connection", "Query", "Change", "Table", "Cursor", "Run", "Failure",
+    "apilevel", "threadsafety", "paramstyle",
     "Warning", "Error", "InterfaceError", "DatabaseError", "DataError", "OperationalError", "IntegrityError",
     "InternalError", "ProgrammingError", "NotSupportedError",
     "STRING", "BINARY", "NUMBER", "DATETIME", "ROWID",

@@ -9,6 +9,7 @@ from contextlib import AbstractContextManager
 from typing import Any, Literal, TypeVar, overload
 
 from . import _functions, _parameters, _pickling, _results, _runs, _task
+from ._changes import Change, is_change
 from ._cursor import Cursor
 from ._errors import InterfaceError, ProgrammingError
 from ._gateway import Gateway
@@ -45,10 +46,11 @@ class Connection:
     def sql(self, statement: str, params: _parameters.Parameters = None, **options: object) -> Query:
         """A SELECT, with a list of values for its `?`s or a dict for its `$name`s. It runs when it is read.
 
+        A statement that makes, changes or drops a table runs at once, and gives a Change.
         The options are those of `deskfarm sql`, such as memory="4GB", task_timeout="1h" and maps=50.
         """
         request = {**_functions.with_env(options), "sql": statement, "parameters": _parameters.encode(params)}
-        return Query(self, request)
+        return Change(self, request) if is_change(statement) else Query(self, request)
 
     @overload
     def map(self, function: Callable[[Item], Result], items: Iterable[Item], *, detach: Literal[True],
@@ -111,7 +113,7 @@ class Connection:
         return Cursor(self.sql)
 
     def commit(self) -> None:
-        """Does nothing: there are no transactions."""
+        """Does nothing: each statement is a commit by itself."""
 
     def rollback(self) -> None:
         """Does nothing either."""

@@ -6,6 +6,7 @@ from collections.abc import Callable, Generator, Iterator
 from typing import Any
 
 from . import _frames
+from ._changes import Change
 from ._errors import InterfaceError, NotSupportedError
 from ._parameters import Parameters
 from ._query import Query
@@ -58,14 +59,18 @@ class Cursor:
 
     def execute(self, operation: str, parameters: Parameters = None) -> "Cursor":
         self.close()
-        self._batches = self._sql(operation, parameters).batches()
+        self.rowcount = -1
+        query = self._sql(operation, parameters)
+        if isinstance(query, Change):
+            self.rowcount = query.rowcount
+        self._batches = query.batches()
         first = next(self._batches)
         self.description = [_describe(field) for field in first.schema]
         self._rows = itertools.chain.from_iterable(map(_rows, itertools.chain([first], self._batches)))
         return self
 
     def executemany(self, operation: str, parameters: object) -> None:
-        raise NotSupportedError("A cursor only reads.")
+        raise NotSupportedError("Each statement is a job. Insert many rows with one, from a stored frame or file.")
 
     def fetchone(self) -> Row | None:
         return next(iter(self._fetch(1)), None)

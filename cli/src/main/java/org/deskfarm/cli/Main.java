@@ -47,6 +47,7 @@ import org.deskfarm.cli.rights.ChownCommand;
 import org.deskfarm.cli.rights.GroupCommand;
 import org.deskfarm.cli.rights.ShareCommand;
 import org.deskfarm.cli.rights.UnshareCommand;
+import org.deskfarm.cli.sql.DeclaredTableCommand;
 import org.deskfarm.cli.sql.SqlCommand;
 import org.deskfarm.cli.tables.DescribeCommand;
 import org.deskfarm.cli.tables.HeadCommand;
@@ -83,6 +84,7 @@ public final class Main {
           SnapshotCommand.class,
           FsckCommand.class,
           SqlCommand.class,
+          DeclaredTableCommand.class,
           ShareCommand.class,
           UnshareCommand.class,
           ChownCommand.class,

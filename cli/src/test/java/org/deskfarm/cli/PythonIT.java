@@ -46,6 +46,7 @@ final class PythonIT {
       strings = {
         "sql.Values",
         "sql.Queries",
+        "tables",
         "post",
         "functions.Map",
         "functions.Failures",

@@ -76,6 +76,29 @@ final class SqlTwins implements AutoCloseable {
     return ok(Stream.concat(Stream.of("sql", statement), Stream.of(options)).toList());
   }
 
+  /** Has both make a change, with the same count of rows, or both refuse it. Tells which. */
+  boolean change(String statement, List<String> options) {
+    Said said = run(Stream.concat(Stream.of("sql", statement), options.stream()).toList());
+    try {
+      long rows = plain.change(statement);
+      assertThat(said.out)
+          .as("%s with %s said %s", statement, options, said.err)
+          .isEqualTo(rows + "\n");
+      return true;
+    } catch (SQLException refused) {
+      assertThat(said.status).as("%s, which DuckDB refuses: %s", statement, refused).isEqualTo(1);
+      return false;
+    }
+  }
+
+  /** By a digest of all the rows. */
+  void assertSameRows(String table, List<String> options) throws SQLException {
+    assertEqual(
+        "SELECT count(*), sum(hash(concat_ws('|', *COLUMNS(*)), t)) FROM '%s' t".formatted(table),
+        true,
+        options);
+  }
+
   /** Gives the reason. */
   String refused(String statement, String... options) {
     Said said = run(Stream.concat(Stream.of("sql", statement), Stream.of(options)).toList());
@@ -90,7 +113,7 @@ final class SqlTwins implements AutoCloseable {
     return said.out;
   }
 
-  private Said run(List<String> words) {
+  Said run(List<String> words) {
     var out = new ByteArrayOutputStream();
     var err = new ByteArrayOutputStream();
     int status =

@@ -8,6 +8,7 @@ import org.deskfarm.client.backup.RestoreRun;
 import org.deskfarm.client.direct.DirectQueries;
 import org.deskfarm.client.table.Queries;
 import org.deskfarm.client.table.RecentTables;
+import org.deskfarm.client.table.TableStatements;
 import org.deskfarm.client.table.Tables;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
@@ -67,6 +68,10 @@ public final class Cluster implements AutoCloseable {
 
   public Tables tables() {
     return new Tables(names(), store(), jobs());
+  }
+
+  public TableStatements statements() {
+    return new TableStatements(names(), queries(), jobs());
   }
 
   public Queries queries() {

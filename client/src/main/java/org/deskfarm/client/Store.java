@@ -99,7 +99,12 @@ public final class Store {
       OpenedFiles stored = names.openWithText(remote);
       // A pattern's base is shorter than the pattern.
       if (Paths.names(stored.getBase()).size() == Paths.names(remote).size()
-          && stored.getFolder() == source.isFolder()) {
+          && stored.getFolder() == source.isFolder()
+          && stored.getFilesList().stream()
+              .noneMatch(
+                  file ->
+                      file.getManifest().getTable().hasHead()
+                          && Paths.parent(file.getPath()).equals(stored.getBase()))) {
         return stored;
       }
     } catch (Refused refused) {
@@ -255,6 +260,12 @@ public final class Store {
 
   public RangeReader rangeReader(int cacheBytes) {
     return new RangeReader(transfers, cacheBytes);
+  }
+
+  /** The same files, of which any part of a table has its dead rows at hand. */
+  public List<NamedFile> withVectors(List<NamedFile> files)
+      throws IOException, InterruptedException {
+    return new Download(transfers).withVectors(files);
   }
 
   /** Those of some objects' sections that can be had now, still sealed. */

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlFragment;
 import org.deskfarm.format.wire.SqlSource;
@@ -30,6 +31,21 @@ public final class Fragments {
             "SELECT COLUMNS(*)::VARCHAR FROM (" + fragment.getSelect() + ")" + alias(fragment))
         .clearColumns()
         .addAllColumns(texts(fragment.getColumnsCount()))
+        .build();
+  }
+
+  /** The same for the first so many columns, after which come some in their own types. */
+  public static SqlFragment asText(SqlFragment fragment, int texts, List<Integer> typed) {
+    String items =
+        Stream.concat(
+                IntStream.range(0, texts).mapToObj(place -> "c" + place + "::VARCHAR"),
+                typed.stream().map(place -> "c" + place))
+            .collect(joining(", "));
+    return fragment.toBuilder()
+        .setSelect("SELECT " + items + " FROM (" + fragment.getSelect() + ")" + alias(fragment))
+        .clearColumns()
+        .addAllColumns(texts(texts))
+        .addAllColumns(typed.stream().map(fragment::getColumns).toList())
         .build();
   }
 

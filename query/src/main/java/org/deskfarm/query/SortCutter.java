@@ -16,6 +16,14 @@ final class SortCutter {
   /** About what a short row takes among the first rows of a task. */
   private static final int LIMITED_ROW_BYTES = 64;
 
+  /**
+   * Each partition becomes a part of a table for good, so past a few they grow to several tasks'
+   * worth.
+   */
+  private static final int MOST_SMALL_PARTS = 32;
+
+  private static final int PART_TASKS = 8;
+
   private static final PlanColumn BOUNDARY = PlanColumns.temporary(2, Kind.BLOB);
   private static final PlanColumn PARTITION = PlanColumns.temporary(3, Kind.BIGINT);
 
@@ -60,6 +68,12 @@ final class SortCutter {
     Relation rows =
         chain.stepwise() ? chain.salted(input) : input.isSingle() ? input : chain.measure(input);
     int partitions = LeafRelations.partitions(rows.mostBytes(), chain.limits());
+    if (chain.changesTable() && !chain.stepwise()) {
+      partitions =
+          Math.max(
+              Math.min(partitions, MOST_SMALL_PARTS),
+              LeafRelations.partitions(rows.mostBytes() / PART_TASKS, chain.limits()));
+    }
     if (rows.isSingle() || partitions == 1) {
       return chain.gather(rows);
     }

@@ -61,6 +61,10 @@ final class StageChain {
     return limits().getStepwise() && !inRounds;
   }
 
+  boolean changesTable() {
+    return plan.hasChange();
+  }
+
   List<QueryStage> ready() {
     return List.copyOf(ready);
   }

@@ -28,6 +28,13 @@ public final class PlainDuckDb implements AutoCloseable {
     }
   }
 
+  /** Gives the number of rows that it has changed. */
+  public synchronized long change(String statement) throws SQLException {
+    try (Statement runner = connection.createStatement()) {
+      return runner.executeUpdate(statement);
+    }
+  }
+
   /**
    * Throws unless this CSV has a header and then the statement's rows. Only doubles may differ, in
    * their last digits.

@@ -1,5 +1,7 @@
 package org.deskfarm.transfer;
 
+import org.deskfarm.format.wire.Chunk;
+
 /** Some consecutive sections of an object. */
 public record ObjectSlice(long object, int first, int count) {
   public ObjectSlice {
@@ -11,6 +13,13 @@ public record ObjectSlice(long object, int first, int count) {
   /** Both sections of a file's chunk: the file's first rows, then the chunk's own bytes. */
   public static ObjectSlice ofChunk(long object) {
     return new ObjectSlice(object, 0, 2);
+  }
+
+  public static ObjectSlice of(Chunk chunk) {
+    long object = chunk.getObject().getId();
+    return chunk.getOnlySection() == 0
+        ? ofChunk(object)
+        : ofSection(object, chunk.getOnlySection());
   }
 
   public static ObjectSlice ofSection(long object, int section) {

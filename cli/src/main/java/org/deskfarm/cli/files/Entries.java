@@ -60,6 +60,9 @@ final class Entries {
   }
 
   private static String type(Entry entry) {
+    if (entry.getTable()) {
+      return entry.getView() ? "view" : "table";
+    }
     return entry.getFolder() ? "folder" : entry.getKeptState() ? "state" : "file";
   }
 }

@@ -6,6 +6,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,9 +24,15 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.query.Fragments;
+import org.deskfarm.query.SqlTypes;
+import org.deskfarm.sql.block.BlockColumn;
 import org.deskfarm.sql.block.RowBlock;
+import org.deskfarm.sql.change.StatementReader;
 import org.deskfarm.sql.plan.QueryPlanner;
 import org.deskfarm.sql.plan.RefusedStatementException;
 import org.deskfarm.sql.run.DuckDbDatabase;
@@ -107,7 +114,9 @@ final class SqlEndpoint {
       Queries.Statement statement = posted.statement();
       named = posted.namesJob();
       planner.run();
-      if (!job.getOutput().isEmpty()) {
+      if (StatementReader.changesStore(statement.text())) {
+        return change(statement, job);
+      } else if (!job.getOutput().isEmpty()) {
         // A function takes values with their types.
         statement = job.getShippedCount() > 0 ? statement.withTypedAnswer() : statement;
         JobStatus query = cluster.queries().submit(planner.get(), statement, job, this).job();
@@ -119,6 +128,43 @@ final class SqlEndpoint {
       return cluster
           .queries()
           .ask(planner.get(), csv ? statement : statement.withTypedAnswer(), job, this, this);
+    }
+
+    /** Its answer is the count of rows that it has changed, as DuckDB's is. */
+    private JobStatus change(Queries.Statement statement, SubmitJob job)
+        throws IOException, InterruptedException, ExecutionException {
+      if (!attached) {
+        throw new Refused(
+            Reason.FORBIDDEN,
+            "The gateway only reads. Change tables with `deskfarm sql`, or from Python.");
+      } else if (!job.getOutput().isEmpty() || job.getShippedCount() > 0) {
+        throw new RefusedStatementException("Only a SELECT's answer can be stored or mapped.");
+      }
+      Optional<JobStatus> submitted =
+          cluster.statements().submit(planner.get(), statement, job, this);
+      JobStatus ended =
+          submitted.isEmpty()
+              ? JobStatus.newBuilder().setState(JobState.COMMITTED).build()
+              : cluster.jobs().await(submitted.get(), this);
+      if (ended.getState() == JobState.COMMITTED) {
+        List<SqlColumn> columns =
+            List.of(
+                SqlColumn.newBuilder()
+                    .setName("Count")
+                    .setType(SqlTypes.of(SqlType.Kind.BIGINT))
+                    .build());
+        RowBlock count = RowBlock.of(csv ? Fragments.texts(1) : columns);
+        BlockColumn value = count.columns().getFirst();
+        if (csv) {
+          value.addText(Long.toString(ended.getQuery().getChangedRows()));
+        } else {
+          value.resize(1);
+          value.low[0] = ended.getQuery().getChangedRows();
+        }
+        start(columns);
+        accept(count);
+      }
+      return ended;
     }
 
     @Override

@@ -41,7 +41,15 @@ final class StoredFiles implements Files {
 
   @Override
   public List<Entry> list(String folder) throws IOException, InterruptedException {
-    return matches(folder, false).stream()
+    List<Entry> entries = matches(folder, false);
+    for (Entry entry : entries) {
+      if (entry.getTable() && folder.equals(entry.getPath() + "/")) {
+        throw S3Exception.invalid(
+            "%s is a table, which has rows and no files. Read s3://%s%s"
+                .formatted(entry.getPath(), Views.BUCKET, CsvTables.pathOf(entry.getPath())));
+      }
+    }
+    return entries.stream()
         .filter(entry -> entry.getPath().startsWith(folder))
         .filter(entry -> entry.getPath().indexOf('/', folder.length()) < 0)
         .toList();

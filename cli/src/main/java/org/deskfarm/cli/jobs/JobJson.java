@@ -58,6 +58,9 @@ public final class JobJson {
       json.addProperty("stages", job.getQuery().getStagesDone());
       json.addProperty("stages_redone", job.getQuery().getStagesRedone());
       json.addProperty("stepwise", job.getQuery().getStepwise());
+      if (job.getQuery().hasChangedRows()) {
+        json.addProperty("changed_rows", job.getQuery().getChangedRows());
+      }
     }
     json.addProperty("input_records", figures.getInputRecords());
     json.addProperty("output_bytes", figures.getOutputBytes());

@@ -93,7 +93,9 @@ public final class JobText {
               + " in "
               + time
               + ": "
-              + records(job.getFigures())
+              + (job.getQuery().hasChangedRows()
+                  ? count(job.getQuery().getChangedRows(), "row") + " changed"
+                  : records(job.getFigures()))
               + (job.getKeptState().isEmpty() ? "" : "; " + reuse(job));
       case FAILED -> ended + " after " + time + ": " + job.getFailure();
       default -> ended + " after " + time;

@@ -121,7 +121,13 @@ public final class Waiting {
     }
     terminal.message(JobText.outcome(job));
     terminal.message(JobText.counters(job.getFigures().getCountersMap()));
-    format.print(terminal, () -> JobJson.of(job), () -> "");
+    format.print(
+        terminal,
+        () -> JobJson.of(job),
+        () ->
+            job.getState() == JobState.COMMITTED && job.getQuery().hasChangedRows()
+                ? job.getQuery().getChangedRows()
+                : "");
     writeReport(job);
     if (job.getState() == JobState.FAILED) {
       try {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Stack;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -33,6 +34,7 @@ import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.query.QueryExplanation;
 import org.deskfarm.sql.block.RowBlock;
+import org.deskfarm.sql.change.StatementReader;
 import org.deskfarm.sql.plan.QueryParameters;
 import org.deskfarm.sql.plan.QueryPlanner;
 import org.deskfarm.sql.plan.RefusedStatementException;
@@ -53,7 +55,7 @@ import picocli.CommandLine.Parameters;
     name = "sql",
     preprocessor = SqlCommand.LeadingComments.class,
     footer = SplittingOptions.ERRORS_HELP,
-    description = "Run a SELECT on stored tables, and print or store its answer.",
+    description = "Print or store the answer of a SELECT; or create, change or drop a table.",
     customSynopsis = {
       "deskfarm sql \"SELECT count(*) FROM '/claims'\" [OPTIONS]",
       "       deskfarm sql -f FILE [--output REMOTE] [OPTIONS]"
@@ -104,6 +106,9 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
   @Mixin private Waiting waiting = new Waiting();
   @Mixin private CutOptions cut = new CutOptions();
 
+  /** Whether the statement is no SELECT. */
+  private boolean changes;
+
   /** Null until the answer begins. */
   private @Nullable AnswerPrinter printer;
 
@@ -124,15 +129,22 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
     require(
         output.isEmpty() || format == null,
         "--format is for an answer that is printed, and --output stores it");
-    require(
-        !output.isEmpty() || !(options.detaches() || options.replaces() || waiting.wantsJson()),
-        "--detach, --replace and --json need --output; --format json prints rows as JSON");
+
     options.checkReport(this, waiting);
     // Loading DuckDB takes as long as connecting does.
     var planner =
         new FutureTask<>(() -> new QueryPlanner(new DuckDbDatabase(DuckDbLibrary.load())));
     Thread.ofPlatform().daemon().start(planner);
     String text = file == null ? requireNonNull(query) : StatementFile.read(file);
+    changes = StatementReader.changesStore(text);
+    require(
+        !changes || (output.isEmpty() && !options.replaces()),
+        "--output and --replace are for a SELECT; this statement names its table");
+    require(
+        changes
+            || !output.isEmpty()
+            || !(options.detaches() || options.replaces() || waiting.wantsJson()),
+        "--detach, --replace and --json need --output; --format json prints rows as JSON");
     Map<String, String> values = assignments("-D", parameters);
     SubmitJob job = job(text, values);
     Map<String, PlanExpression> typed = new LinkedHashMap<>();
@@ -179,8 +191,15 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
     JobStatus submitted;
     try (var watch = new JobWatch(terminal())) {
       if (explain) {
-        SubmitJob planned = cluster.queries().plan(planner.get(), statement, job, watch);
-        terminal().result(QueryExplanation.of(planned.getProgram().getQuery()));
+        Optional<SubmitJob> planned =
+            changes
+                ? cluster.statements().plan(planner.get(), statement, job, watch)
+                : Optional.of(cluster.queries().plan(planner.get(), statement, job, watch));
+        terminal()
+            .result(
+                planned
+                    .map(each -> QueryExplanation.of(each.getProgram().getQuery()))
+                    .orElse("It needs no job."));
         return ExitStatus.DONE;
       }
       // The plan depends on the columns that those jobs write.
@@ -196,10 +215,18 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
         }
         var _ = cluster.jobs().await(followed, watch);
       }
-      if (output.isEmpty()) {
+      if (changes) {
+        Optional<JobStatus> change =
+            cluster.statements().submit(planner.get(), statement, job, watch);
+        if (change.isEmpty()) {
+          return ExitStatus.DONE;
+        }
+        submitted = change.get();
+      } else if (output.isEmpty()) {
         return new Printing(watch).ask(cluster, planner.get(), statement, job);
+      } else {
+        submitted = cluster.queries().submit(planner.get(), statement, job, watch).job();
       }
-      submitted = cluster.queries().submit(planner.get(), statement, job, watch).job();
     } catch (Refused refused) {
       throw printer == null ? ReleaseHandover.repeatable(refused) : refused;
     } catch (IOException e) {

@@ -3,21 +3,28 @@ package org.deskfarm.client.get;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.deskfarm.client.Crew;
 import org.deskfarm.client.Progress;
 import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.format.object.SectionReader;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
+import org.deskfarm.transfer.ObjectSlice;
 import org.deskfarm.transfer.Transfers;
 
 /** Reads stored files, several chunks at once, in bounded memory. */
@@ -37,6 +44,7 @@ public final class Download {
   /** Copies a file or a folder. */
   public Copied toTree(OpenedFiles opened, Path local, Progress progress)
       throws IOException, InterruptedException {
+    requireBytes(opened.getFilesList());
     int depth = Paths.names(opened.getBase()).size();
     try (var draft = new Draft(local)) {
       if (opened.getFolder()) {
@@ -65,6 +73,7 @@ public final class Download {
   /** Joins files into one local file, after a header. */
   public void toFile(List<NamedFile> files, Path local, byte[] header, Progress progress)
       throws IOException, InterruptedException {
+    requireBytes(files);
     try (var draft = new Draft(local)) {
       join(files, draft.makeFile(draft.path()), header, progress);
       draft.publish();
@@ -87,6 +96,7 @@ public final class Download {
   /** Fetches ahead, and writes in order. */
   public void toStream(List<NamedFile> files, OutputStream stream)
       throws IOException, InterruptedException {
+    requireBytes(files);
     try (var writer = new OrderedWriter(stream, BUDGET / 2)) {
       for (ChunkBatch batch : ChunkBatch.of(files)) {
         writer.add(
@@ -101,6 +111,56 @@ public final class Download {
             });
       }
       writer.finish();
+    }
+  }
+
+  /** The same files, of which any part of a table has its dead rows at hand. */
+  public List<NamedFile> withVectors(List<NamedFile> files)
+      throws IOException, InterruptedException {
+    List<ObjectSlice> wanted =
+        files.stream()
+            .map(NamedFile::getManifest)
+            .filter(Manifest::hasDeadRows)
+            .map(file -> ObjectSlice.of(file.getDeadRows().getVector()))
+            .toList();
+    if (wanted.isEmpty()) {
+      return files;
+    }
+    Map<ObjectSlice, ByteBuffer> found =
+        transfers.fetchToMemory(wanted, Locations.getDefaultInstance(), _ -> {}).found();
+    List<NamedFile> ready = new ArrayList<>();
+    for (NamedFile file : files) {
+      NamedFile.Builder each = file.toBuilder();
+      if (file.getManifest().hasDeadRows()) {
+        Chunk vector = file.getManifest().getDeadRows().getVector();
+        ByteBuffer sealed = found.get(ObjectSlice.of(vector));
+        if (sealed == null) {
+          throw new IOException(
+              file.getPath()
+                  + ": which of its rows are deleted can't be read just now, since too many PCs are"
+                  + " away");
+        }
+        each.getManifestBuilder()
+            .getDeadRowsBuilder()
+            .setFetched(
+                ByteString.copyFrom(
+                    SectionReader.ofChunk(vector, ByteString.EMPTY, vector.getOnlySection(), sealed)
+                        .readAll()));
+      }
+      ready.add(each.build());
+    }
+    return ready;
+  }
+
+  /** A table's files also hold the rows that were deleted. */
+  private static void requireBytes(List<NamedFile> files) throws IOException {
+    for (NamedFile file : files) {
+      if (file.getManifest().getTable().hasHead()) {
+        throw new IOException(
+            Paths.parent(file.getPath())
+                + " is a table, which has rows and no files; read it with `get --table` or `sql`,"
+                + " or ship it as table:");
+      }
     }
   }
 

@@ -2,28 +2,55 @@ package org.deskfarm.client.get;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.core.store.state.OpenedVersion;
 import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.text.CommitMarkers;
 import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
+import org.deskfarm.format.wire.TableFile;
 
 /**
  * The files that a job would read, of those that a name or a pattern gives.
  *
  * @param leftOut the other paths, litter aside
+ * @param vectors those of declared tables, which a job has among its files and doesn't read
  */
-public record InputFiles(List<NamedFile> files, List<String> leftOut) {
+public record InputFiles(List<NamedFile> files, List<String> leftOut, List<NamedFile> vectors) {
   public static InputFiles of(OpenedFiles opened) throws NotATable {
     List<NamedFile> files = new ArrayList<>();
     int depth = Paths.names(opened.getBase()).size();
     List<String> hidden = new ArrayList<>();
     List<String> signs = new ArrayList<>(opened.getTableLogsList());
+    List<NamedFile> vectors = new ArrayList<>();
+    String table = "";
     for (NamedFile file : opened.getFilesList()) {
+      TableFile.KindCase inTable = file.getManifest().getTable().getKindCase();
+      String judged =
+          switch (inTable) {
+            case HEAD, LOADS -> Paths.parent(file.getPath());
+            case VECTORS -> Paths.parent(Paths.parent(file.getPath()));
+            default -> file.getPath();
+          };
+      table = inTable == TableFile.KindCase.HEAD ? judged : table;
       List<InputNames.Kind> kinds =
-          Paths.names(file.getPath()).stream().skip(depth).map(InputNames::kindOf).toList();
+          Paths.names(judged).stream().skip(depth).map(InputNames::kindOf).toList();
       if (kinds.stream().allMatch(InputNames.Kind.INPUT::equals)) {
-        files.add(file);
+        if (inTable == TableFile.KindCase.PART && !Paths.parent(file.getPath()).equals(table)) {
+          throw new NotATable(TableNames.whyOrphaned(file.getPath()));
+        } else if (!file.getManifest().getTable().getHead().getDefinition().getView().isEmpty()) {
+          throw new ViewFound(
+              table,
+              Paths.names(table).size() == depth
+                  ? file.getManifest().getTable().getHead().getDefinition()
+                  : null,
+              OpenedVersion.of(opened));
+        } else if (inTable == TableFile.KindCase.VECTORS && Paths.names(judged).size() >= depth) {
+          vectors.add(file);
+        } else if (inTable != TableFile.KindCase.LOADS) {
+          files.add(file);
+        }
       } else if (!kinds.contains(InputNames.Kind.LITTER)) {
         hidden.add(file.getPath());
       } else if (CommitMarkers.isName(Paths.name(file.getPath()))
@@ -42,6 +69,6 @@ public record InputFiles(List<NamedFile> files, List<String> leftOut) {
               + " has no files to read"
               + (hidden.isEmpty() ? "" : "; " + hidden.getFirst() + " is hidden, and left out"));
     }
-    return new InputFiles(files, hidden);
+    return new InputFiles(files, hidden, vectors);
   }
 }

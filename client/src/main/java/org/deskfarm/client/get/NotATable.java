@@ -3,7 +3,7 @@ package org.deskfarm.client.get;
 import java.io.IOException;
 
 /** The files can't be read as one table, however often that is tried. */
-public final class NotATable extends IOException {
+public sealed class NotATable extends IOException permits ViewFound {
   private static final long serialVersionUID = 1;
 
   public NotATable(String why) {

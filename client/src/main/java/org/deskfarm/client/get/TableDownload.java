@@ -107,7 +107,7 @@ public final class TableDownload {
     download.join(files, fetched, new byte[0], progress);
     List<Source> sources = new ArrayList<>();
     long start = 0;
-    for (NamedFile file : files) {
+    for (NamedFile file : download.withVectors(files)) {
       sources.add(Source.ofFetched(file, fetched, start));
       start += file.getManifest().getSize();
     }

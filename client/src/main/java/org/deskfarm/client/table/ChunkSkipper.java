@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.deskfarm.client.Crew;
 import org.deskfarm.client.direct.ScannedFile;
@@ -108,6 +109,7 @@ final class ChunkSkipper {
   private final Map<Integer, int[]> lengths = new HashMap<>();
 
   private BitSet skipped = new BitSet();
+  private Predicate<NamedFile> wanted = _ -> true;
 
   /** The place is that among the plan's tables. */
   ChunkSkipper(
@@ -129,6 +131,11 @@ final class ChunkSkipper {
     this.contents = contents;
   }
 
+  /** Before {@link #find}, for a caller who knows that the other files have no row that matters. */
+  void skipAllBut(Predicate<NamedFile> read) {
+    wanted = read;
+  }
+
   SkippedChunks find() throws IOException, InterruptedException {
     List<OutlinedFile> doubtful = List.of();
     if (conditions.canRuleOut()) {
@@ -137,6 +144,9 @@ final class ChunkSkipper {
       doubtful.forEach(each -> skipped.clear(each.first(), each.end()));
     }
     whileItHelps(doubtful, FILES_AT_ONCE, this::lookInto);
+    outline.files.stream()
+        .filter(each -> !wanted.test(each.file().file()))
+        .forEach(each -> skipped.set(each.first(), each.end()));
     skipped = ChunkRuns.limited(skipped);
     return SkippedChunks.newBuilder()
         .addAllRuns(ChunkRuns.runs(skipped))

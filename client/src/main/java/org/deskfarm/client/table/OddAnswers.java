@@ -72,6 +72,7 @@ final class OddAnswers {
     lists.values().removeIf(columns -> columns.stream().noneMatch(odd));
     return file ->
         file.getManifest().getReading().getOutput().getFromQuery()
+            && !file.getManifest().hasTable()
             && file.getManifest().getSummary().getRows() > 0
             && lists.containsKey(file.getManifest().getColumns());
   }

@@ -16,6 +16,7 @@ import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.ColumnDoubt;
+import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.sql.plan.QueryTables;
 import org.deskfarm.sql.plan.RefusedStatementException;
@@ -27,12 +28,10 @@ import org.deskfarm.sql.run.ParquetExport;
 final class ParquetDownload {
   private ParquetDownload() {}
 
-  static void write(TableSchema schema, RangeReader chunks, Path local)
+  static void write(TableSchema schema, List<NamedFile> files, RangeReader chunks, Path local)
       throws IOException, InterruptedException {
     List<Source> sources =
-        schema.files().stream()
-            .map(each -> new FetchedBytes(each.file(), chunks).source())
-            .toList();
+        files.stream().map(each -> new FetchedBytes(each, chunks).source()).toList();
     try (var draft = new Draft(local)) {
       QueryTable table = whole(schema);
       try (FileChannel out =

@@ -85,7 +85,7 @@ public final class Queries {
   private static final int MOST_RUNS = 5;
 
   /** Seats remember a statement, and each look at its job carries it. */
-  private static final int MOST_RECORDED_CHARACTERS = 100_000;
+  static final int MOST_RECORDED_CHARACTERS = 100_000;
 
   private static final int LEFT_OUT_SHOWN = 5;
   private static final int READ_BYTES = 1 << 20;
@@ -119,10 +119,13 @@ public final class Queries {
   public SubmitJob plan(
       QueryPlanner planner, Statement statement, SubmitJob job, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
-    return plan(drafter(planner, job, watcher), planner, statement, job, watcher);
+    QueryDrafter drafter = drafter(planner, job, watcher);
+    SubmitJob query = plan(drafter, planner, statement, job, watcher);
+    drafter.requireOptionsUsed();
+    return query;
   }
 
-  private QueryDrafter drafter(QueryPlanner planner, SubmitJob job, Jobs.Watcher watcher) {
+  QueryDrafter drafter(QueryPlanner planner, SubmitJob job, Jobs.Watcher watcher) {
     return new QueryDrafter(
         tables.withPriority(job.getPriority()),
         recent,
@@ -132,7 +135,7 @@ public final class Queries {
         watcher);
   }
 
-  private SubmitJob plan(
+  SubmitJob plan(
       QueryDrafter drafter,
       QueryPlanner planner,
       Statement statement,
@@ -158,7 +161,6 @@ public final class Queries {
     SubmitJob query =
         drafter.draft(
             new Statement(listed, statement.parameters, statement.limits, statement.typed), job);
-    drafter.requireOptionsUsed();
     SubmitJob.Builder recorded = query.toBuilder();
     recorded
         .getProgramBuilder()
@@ -246,6 +248,7 @@ public final class Queries {
       SubmittedQuery submitted = null;
       try (var _ = direct.backlog.enter()) {
         query = plan(drafter, planner, statement, job, watcher);
+        drafter.requireOptionsUsed();
         Optional<List<List<ScannedFile>>> scanned =
             drafter.scannedIfSmall(query.getProgram().getQuery());
         answer = scanned.isEmpty() ? Optional.empty() : direct.answer(query, scanned.get());

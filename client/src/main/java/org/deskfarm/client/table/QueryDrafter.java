@@ -13,22 +13,29 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Store;
 import org.deskfarm.client.direct.DirectQueries;
 import org.deskfarm.client.direct.ScannedFile;
 import org.deskfarm.client.get.NotATable;
 import org.deskfarm.client.get.RangeReader;
+import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TableDefinition;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.query.Cutter;
+import org.deskfarm.query.SqlTypes;
 import org.deskfarm.query.StoredColumns;
+import org.deskfarm.sql.change.ChangedTable;
+import org.deskfarm.sql.change.StoredViews;
 import org.deskfarm.sql.plan.DoubtfulColumns;
 import org.deskfarm.sql.plan.QueryPlanner;
 import org.deskfarm.sql.plan.QueryTables;
@@ -51,6 +58,10 @@ final class QueryDrafter {
   private final TextOptions forOutputs;
   private final Jobs.Watcher watcher;
   private final Map<String, DescribedTable> described = new HashMap<>();
+  private final ViewFinder views;
+
+  /** By a table's name: the only files that have rows which matter. */
+  private final Map<String, Predicate<NamedFile>> narrowed = new HashMap<>();
 
   /** For each table of the last draft. */
   private final List<ChunkSkipper> skippers = new ArrayList<>();
@@ -71,6 +82,7 @@ final class QueryDrafter {
     this.store = store;
     this.planner = planner;
     this.watcher = watcher;
+    views = new ViewFinder(planner, this::describe);
   }
 
   /** It then takes recent tables for current, since the leader checks a query's tables anyway. */
@@ -81,18 +93,35 @@ final class QueryDrafter {
   /** Adds the statement's plan to a job, with its tables as the job's input. */
   SubmitJob draft(Queries.Statement statement, SubmitJob job)
       throws IOException, InterruptedException {
+    List<String> named = planner.paths(statement.text());
+    Map<String, TableDefinition> found = views.among(named);
+    SubmitJob noted = job.toBuilder().putAllRead(views.versions()).build();
+    if (found.isEmpty()) {
+      return draft(statement, named, noted);
+    }
+    String text = StoredViews.expand(statement.text(), found);
+    return draft(
+        new Queries.Statement(text, statement.parameters(), statement.limits(), statement.typed()),
+        planner.paths(text),
+        noted);
+  }
+
+  private SubmitJob draft(Queries.Statement statement, List<String> paths, SubmitJob job)
+      throws IOException, InterruptedException {
     SubmitJob.Builder query = job.toBuilder();
     List<DescribedTable> read = new ArrayList<>();
-    List<String> paths = planner.paths(statement.text());
+
     if (UNION.matcher(statement.text()).find()) {
       findEmptyTexts(statement, paths);
     }
     for (String path : paths) {
       read.add(describe(path));
-      query.addInputs(path);
+      query.addInputs(read.getLast().table.getPath());
     }
     // A PIVOT's values may have come from a table that the statement no longer names.
-    described.forEach((path, table) -> query.putRead(path, table.description.version()));
+    described
+        .values()
+        .forEach(each -> query.putRead(each.table.getPath(), each.description.version()));
     QueryPlan plan =
         planner.plan(
             statement.text(),
@@ -128,6 +157,7 @@ final class QueryDrafter {
                 files -> each.withAllChunks(files, tables),
                 store::sections,
                 file -> new FetchedBytes(file, chunks));
+        skipper.skipAllBut(narrowed.getOrDefault(paths.get(place), _ -> true));
         query.addSkipped(skipper.find());
         skippers.add(skipper);
         skipping
@@ -172,6 +202,28 @@ final class QueryDrafter {
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /** The files of a table, as all the drafts see them. */
+  TableDescription filesOf(String path) throws IOException, InterruptedException {
+    return describe(path).description;
+  }
+
+  /** Gives a declared table another name, under which it has its hidden columns. */
+  void showHidden(String path, String name, Predicate<NamedFile> read)
+      throws IOException, InterruptedException {
+    DescribedTable plain = describe(path);
+    QueryTable.Builder table =
+        plain.table.toBuilder().setShowsHidden(true).addUnreadable(ChangedTable.WHOLE_ROW);
+    Stream.of(TableNames.SOURCE, TableNames.ROW)
+        .forEach(
+            column ->
+                table
+                    .addColumnsBuilder()
+                    .setName(column)
+                    .setType(SqlTypes.of(SqlType.Kind.BIGINT)));
+    described.put(name, new DescribedTable(plain.description, plain.outline, table.build()));
+    narrowed.put(name, read);
   }
 
   /** After the last draft. */
@@ -224,7 +276,13 @@ final class QueryDrafter {
       table = table.toBuilder().setForOutputs(forOutputs).build();
     }
     var found =
-        new DescribedTable(description, new TableOutline(description.files(), schema), table);
+        new DescribedTable(
+            description,
+            new TableOutline(
+                Stream.concat(description.files().stream(), description.vectors().stream())
+                    .toList(),
+                schema),
+            table);
     DescribedTable earlier = described.put(path, found);
     if (earlier != null && earlier.description.version() != description.version()) {
       throw Tables.changed(path);

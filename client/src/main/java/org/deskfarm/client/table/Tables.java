@@ -144,7 +144,8 @@ public final class Tables {
   }
 
   /** A table's first rows, in the plain spellings of its types. NULL is empty. */
-  public List<List<String>> head(TableSchema table, int count) throws IOException {
+  public List<List<String>> head(TableSchema table, int count)
+      throws IOException, InterruptedException {
     List<List<String>> rows = new ArrayList<>();
     var readers =
         new Readers(RecordKind.CSV_ROWS, TextOptions.getDefaultInstance(), new Inference());
@@ -152,7 +153,11 @@ public final class Tables {
       for (int next = 0; next < table.files().size() && rows.size() < count; next++) {
         TableSchema.TableFile file = table.files().get(next);
         List<Column> named = List.of(Column.named(file.own().getColumns(0).getName()));
-        try (RowInput input = readers.rows(new FetchedBytes(file.file(), chunks).source(), named)) {
+        try (RowInput input =
+            readers.rows(
+                new FetchedBytes(store.withVectors(List.of(file.file())).getFirst(), chunks)
+                    .source(),
+                named)) {
           while (rows.size() < count && input.next()) {
             rows.add(spell(table, file, input));
           }
@@ -167,7 +172,11 @@ public final class Tables {
   /** Writes a table as one local Parquet file, which must not exist yet. */
   public void toParquet(TableSchema table, Path local) throws IOException, InterruptedException {
     try (RangeReader chunks = store.rangeReader()) {
-      ParquetDownload.write(table, chunks, local);
+      ParquetDownload.write(
+          table,
+          store.withVectors(table.files().stream().map(TableSchema.TableFile::file).toList()),
+          chunks,
+          local);
     }
   }
 
@@ -212,6 +221,7 @@ public final class Tables {
     List<NamedFile> unknown =
         input.files().stream()
             .filter(readOtherwise.negate())
+            .filter(file -> !file.getManifest().hasTable())
             .filter(
                 file ->
                     file.getManifest().getColumns().isEmpty()
@@ -233,7 +243,8 @@ public final class Tables {
         problems.add(schema.getProblem());
       }
     }
-    return new TableDescription(files, input.leftOut(), problems, version, !found.isEmpty());
+    return new TableDescription(
+        files, input.vectors(), input.leftOut(), problems, version, !found.isEmpty());
   }
 
   private static NamedFile withSchema(NamedFile file, FoundSchema schema) {

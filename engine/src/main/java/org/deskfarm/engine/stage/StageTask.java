@@ -132,10 +132,7 @@ final class StageTask implements Passes.Work {
               && python == null
               && (publishes() || !program.getTyped());
       runner.run(
-          spelled ? Fragments.asText(fragment) : fragment,
-          routes(),
-          sources,
-          block -> give(map, block));
+          spelled ? asText(fragment) : fragment, routes(), sources, block -> give(map, block));
     } finally {
       for (SplitChain rows : chains) {
         rows.close();
@@ -181,7 +178,17 @@ final class StageTask implements Passes.Work {
     } else if (python != null) {
       return new FunctionSink(program, python, FunctionOutput.of(numbered.build()));
     }
-    return publishes() ? new CsvPart(numbered.build()) : new BlockChunks(numbered.build());
+    return publishes() ? published().sink(numbered.build()) : new BlockChunks(numbered.build());
+  }
+
+  private SqlFragment asText(SqlFragment fragment) {
+    return publishes() && python == null
+        ? published().feeding(fragment)
+        : Fragments.asText(fragment);
+  }
+
+  private PublishedRows published() {
+    return new PublishedRows(workload.getTask().getProgram().getStage());
   }
 
   private boolean publishes() {

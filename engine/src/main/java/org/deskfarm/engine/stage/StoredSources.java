@@ -42,9 +42,9 @@ final class StoredSources {
     this.files = files;
     this.context = context;
     task = workload.getTask();
-    workload.getShippedList().forEach(extent -> extents.put(extent.getObject(), extent));
+    workload.getShippedList().forEach(extent -> extents.put(ExtentFiles.idOf(extent), extent));
     if (task.hasMap()) {
-      workload.getExtentsList().forEach(extent -> extents.put(extent.getObject(), extent));
+      workload.getExtentsList().forEach(extent -> extents.put(ExtentFiles.idOf(extent), extent));
     }
   }
 

@@ -10,6 +10,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import javax.crypto.SecretKey;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Extent;
 
 /** Opens readers on any number of extents, which share a few open files. One serves one task. */
@@ -117,5 +119,18 @@ public final class ExtentFiles implements Closeable {
     while (!open.isEmpty()) {
       open.pollFirstEntry().getValue().close();
     }
+  }
+
+  /** Tells a chunk's extent from the others of its task, which may be of the same object. */
+  public static long idOf(Extent extent) {
+    return idOf(extent.getObject(), extent.getSection());
+  }
+
+  public static long idOf(Chunk chunk) {
+    return idOf(chunk.getObject().getId(), chunk.getOnlySection());
+  }
+
+  private static long idOf(long object, int section) {
+    return section == 0 ? object : ObjectIds.hash(object) + section;
   }
 }

@@ -37,9 +37,13 @@ public final class ChunkRuns {
   }
 
   public static BitSet unpack(SkippedChunks listed) {
+    return unpack(listed.getRunsList());
+  }
+
+  public static BitSet unpack(List<Integer> runs) {
     var skipped = new BitSet();
-    for (int run = 0, at = 0; run < listed.getRunsCount(); at += listed.getRuns(run++)) {
-      skipped.set(at, at + listed.getRuns(run), run % 2 == 1);
+    for (int run = 0, at = 0; run < runs.size(); at += runs.get(run++)) {
+      skipped.set(at, at + runs.get(run), run % 2 == 1);
     }
     return skipped;
   }

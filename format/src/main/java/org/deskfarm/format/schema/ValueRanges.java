@@ -14,7 +14,7 @@ import org.deskfarm.format.wire.TypedColumn;
  */
 public final class ValueRanges {
   /** Every seat holds them for every file, so later columns have none. */
-  private static final int MOST_RANGES = 100;
+  public static final int MOST_RANGES = 100;
 
   private static final long UNKNOWN = -1;
 
@@ -56,7 +56,7 @@ public final class ValueRanges {
     return ranges;
   }
 
-  private static boolean hasRange(ColumnType type) {
+  public static boolean hasRange(ColumnType type) {
     return switch (type) {
       case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
       default -> ColumnTypes.isExact(type) || ColumnTypes.isFloating(type);

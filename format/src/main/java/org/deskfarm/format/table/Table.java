@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import java.util.zip.CRC32C;
 import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.column.MalformedException;
+import org.deskfarm.format.declared.DeadLines;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,15 @@ public final class Table {
   private int columnCount;
   private int rows;
   private int lines;
+
+  /** Fewer than those that are stored, if some are left out. */
+  private int shownRows;
+
+  // Each row that is left out, unless it is past the shown ones, and the row that takes its place.
+  private int[] holes = {};
+  private int[] fillers = {};
+  private int moves;
+
   private int textLength;
 
   /** What the columns that are still to be decoded may hold between them. */
@@ -162,6 +173,8 @@ public final class Table {
             && Math.max(lines, (long) columnCount * rows) <= textLength
             && textLength <= MOST_TEXT_BYTES,
         "a table has impossible counts of columns, rows or bytes");
+    shownRows = rows;
+    moves = 0;
     hasLineOffsets = false;
     failure = null;
   }
@@ -179,7 +192,61 @@ public final class Table {
   }
 
   public int rows() {
-    return rows;
+    return shownRows;
+  }
+
+  /**
+   * Leaves out the rows that start on dead lines. Each one's place is taken by a row from the end,
+   * so the cost is only that of the dead rows. To be called before any column is asked for.
+   */
+  public void leaveOut(DeadLines dead, long firstLine) {
+    long end = firstLine + lines;
+    int count = 0;
+    int row = 0;
+    for (long line = dead.firstFrom(firstLine); line < end; line = dead.firstFrom(line + 1)) {
+      row = lines == rows ? (int) (line - firstLine) : rowOn(line - firstLine, row);
+      holes = count < holes.length ? holes : Arrays.copyOf(holes, 2 * count + 1);
+      holes[count++] = row;
+    }
+    shownRows = rows - count;
+    fillers = fillers.length < count ? new int[holes.length] : fillers;
+    int filler = rows - 1;
+    for (int last = count - 1; moves <= last && holes[moves] < shownRows; moves++) {
+      for (; holes[last] == filler; last--) {
+        filler--;
+      }
+      fillers[moves] = filler--;
+    }
+    if (hasLineOffsets) {
+      fillHoles(lineOffsets);
+    }
+  }
+
+  private int rowOn(long line, int from) {
+    int row = from;
+    while (row < rows && linesBefore(row) < line) {
+      row++;
+    }
+    MalformedException.unless(
+        row < rows && linesBefore(row) == line, "no row starts on a line that is dead");
+    return row;
+  }
+
+  /** For a value of each stored row. */
+  void fillHoles(long[] values) {
+    for (int move = 0; move < moves; move++) {
+      values[holes[move]] = values[fillers[move]];
+    }
+  }
+
+  void fillHoles(int[] values) {
+    for (int move = 0; move < moves; move++) {
+      values[holes[move]] = values[fillers[move]];
+    }
+  }
+
+  boolean hasHoles() {
+    return moves > 0;
   }
 
   /** More than the rows, if some fields hold line ends. */
@@ -224,6 +291,7 @@ public final class Table {
         lineOffsets[i] = line;
         line += 1 + inner;
       }
+      fillHoles(lineOffsets);
       hasLineOffsets = true;
     }
     return lineOffsets[row];

@@ -3,9 +3,11 @@ package org.deskfarm.format.table;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.stream.IntStream;
 import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.column.Sums;
@@ -59,6 +61,9 @@ public final class TableColumn {
   private int blankLength;
   private long[] blankFlags = {};
 
+  /** The same as the table shows its rows, once they are needed. */
+  private long @Nullable [] shownBlanks;
+
   /** The rows that aren't blank. */
   private int filled;
 
@@ -83,6 +88,7 @@ public final class TableColumn {
     decoded = 0;
     sumOfValues = 0;
     hasCells = false;
+    shownBlanks = null;
     distinctTexts = 0;
   }
 
@@ -177,6 +183,7 @@ public final class TableColumn {
         run[row] = (run[Math.max(next, 0)] & (flag - 1)) | (Digits.NOT_PLAIN & -flag);
         next -= 1 - (int) flag;
       }
+      table.fillHoles(run);
       sumOfValues += Sums.check(run, rows);
     }
     return parts[index];
@@ -218,7 +225,15 @@ public final class TableColumn {
   }
 
   public boolean isBlank(int row) {
-    return hasBlanks && blankFlags[row] != 0;
+    return hasBlanks && shownBlanks()[row] != 0;
+  }
+
+  private long[] shownBlanks() {
+    if (shownBlanks == null) {
+      shownBlanks = table.hasHoles() ? Arrays.copyOf(blankFlags, rows) : blankFlags;
+      table.fillHoles(shownBlanks);
+    }
+    return shownBlanks;
   }
 
   /** Whether a blank has no text, quotes aside, rather than a word such as NULL. */
@@ -226,12 +241,9 @@ public final class TableColumn {
     return blankLength == 0 || (blankLength == 2 && (byte) blank == '"');
   }
 
+  /** -1 if only rows that are left out are filled. */
   public int firstFilled() {
-    int row = 0;
-    while (isBlank(row)) {
-      row++;
-    }
-    return row;
+    return IntStream.range(0, table.rows()).filter(row -> !isBlank(row)).findFirst().orElse(-1);
   }
 
   /** One field that has a form and isn't blank, as row 0 of cells that the next call reuses. */
@@ -254,6 +266,8 @@ public final class TableColumn {
         lookUp(Objects.requireNonNull(codes()));
       } else {
         MalformedException.unless(readTexts(cells) == rows, WRONG_COUNT);
+        table.fillHoles(cells.starts);
+        table.fillHoles(cells.ends);
       }
       hasCells = true;
     }
@@ -323,7 +337,7 @@ public final class TableColumn {
   /** Over what the form made of them. */
   private void spellBlanks() {
     for (int row = 0; row < rows && hasBlanks; row++) {
-      if (blankFlags[row] != 0) {
+      if (isBlank(row)) {
         cells.starts[row] = cells.ends[row] - blankLength;
         Words.put(
             cells.bytes,

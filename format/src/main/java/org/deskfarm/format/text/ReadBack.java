@@ -39,7 +39,8 @@ public final class ReadBack {
   }
 
   /** Fails unless the section's text has this CRC32C. */
-  static void require(int checksum, ObjectRef object, byte[] key, int section, ByteSource sealed)
+  public static void require(
+      int checksum, ObjectRef object, byte[] key, int section, ByteSource sealed)
       throws IOException {
     var decoded = new CRC32C();
     decode(object, key, section, sealed, decoded::update);

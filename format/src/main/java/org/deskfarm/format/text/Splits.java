@@ -77,6 +77,12 @@ public final class Splits {
     if (manifest.hasReading()) {
       split.setReading(manifest.getReading());
     }
+    if (manifest.getTable().hasPart()) {
+      split.setPart(manifest.getTable().getPart());
+    }
+    if (manifest.hasDeadRows()) {
+      split.setDeadRows(manifest.getDeadRows());
+    }
     if (manifest.getSummary().hasVerdict()) {
       split
           .setVerdict(manifest.getSummary().getVerdict())
@@ -97,6 +103,9 @@ public final class Splits {
   public static Stream<Chunk> read(Split split) {
     Stream<Chunk> head = split.hasHead() ? Stream.of(split.getHead()) : Stream.empty();
     Stream<Chunk> own = Stream.concat(split.getChunksList().stream(), head);
+    if (split.hasDeadRows()) {
+      return Stream.concat(own, Stream.of(split.getDeadRows().getVector()));
+    }
     // The last split's own chunks run on into the tail.
     return split.getTailCount() == 0
         ? own
@@ -106,5 +115,12 @@ public final class Splits {
   /** Where in a chunk the first record starts, or -1 if none does. */
   public static int firstRecord(Chunk chunk, RecordKind kind) {
     return kind == RecordKind.CSV_ROWS ? chunk.getRowStart() : chunk.getLineStart();
+  }
+
+  /** Every chunk that a reader of the whole file opens. */
+  public static Stream<Chunk> read(Manifest file) {
+    return Stream.concat(
+        file.getChunksList().stream(),
+        file.hasDeadRows() ? Stream.of(file.getDeadRows().getVector()) : Stream.empty());
   }
 }

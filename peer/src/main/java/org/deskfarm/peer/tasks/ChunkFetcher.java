@@ -3,7 +3,9 @@ package org.deskfarm.peer.tasks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -30,8 +32,15 @@ final class ChunkFetcher {
 
   List<Extent> fetch(Stream<Chunk> chunks, Locations recipes, Path folder, LongConsumer progress)
       throws IOException, InterruptedException, OutOfReach {
-    List<Long> objects = chunks.map(chunk -> chunk.getObject().getId()).distinct().toList();
-    return fetch(objects, ObjectSlice::ofChunk, recipes, folder, progress);
+    List<ObjectSlice> pieces = chunks.map(ObjectSlice::of).distinct().toList();
+    return withSections(fetchPieces(pieces, recipes, folder, progress));
+  }
+
+  /** A worker tells the pieces of one object apart by them. */
+  static List<Extent> withSections(Map<ObjectSlice, Extent> found) {
+    return found.entrySet().stream()
+        .map(piece -> piece.getValue().toBuilder().setSection(piece.getKey().first()).build())
+        .toList();
   }
 
   /** The same piece of each of any stored objects. */
@@ -42,19 +51,22 @@ final class ChunkFetcher {
       Path folder,
       LongConsumer progress)
       throws IOException, InterruptedException, OutOfReach {
-    List<Long> lacking = objects;
-    List<Extent> extents = new ArrayList<>();
-    var tries = new FetchTries(objects.size(), millis());
+    return new ArrayList<>(
+        fetchPieces(objects.stream().map(pieceOf).toList(), recipes, folder, progress).values());
+  }
+
+  private Map<ObjectSlice, Extent> fetchPieces(
+      List<ObjectSlice> pieces, Locations recipes, Path folder, LongConsumer progress)
+      throws IOException, InterruptedException, OutOfReach {
+    List<ObjectSlice> lacking = pieces;
+    Map<ObjectSlice, Extent> extents = new LinkedHashMap<>();
+    var tries = new FetchTries(pieces.size(), millis());
     for (Locations known = recipes; !lacking.isEmpty(); known = Locations.getDefaultInstance()) {
       try {
         Fetched<Extent> fetched =
-            transfers.fetchToFiles(
-                lacking.stream().map(pieceOf).toList(),
-                known,
-                _ -> folder.resolve("chunks"),
-                progress);
-        extents.addAll(fetched.found().values());
-        lacking = fetched.missing();
+            transfers.fetchToFiles(lacking, known, _ -> folder.resolve("chunks"), progress);
+        extents.putAll(fetched.found());
+        lacking = lacking.stream().filter(piece -> !extents.containsKey(piece)).toList();
       } catch (Requests.Unreachable noLeader) {
         throw new OutOfReach();
       }

@@ -152,8 +152,9 @@ public final class DirectHost implements TransferServer.QueryHost {
 
   private DirectResult run(DirectTask request, Task task, AttemptFolders folders)
       throws IOException, InterruptedException {
-    List<ObjectRef> stored = storedInput(request, task);
-    if (stored.stream().mapToLong(ObjectRef::getSize).sum() > MOST_INPUT_BYTES) {
+    List<Chunk> stored = storedInput(request, task);
+    if (stored.stream().map(Chunk::getObject).distinct().mapToLong(ObjectRef::getSize).sum()
+        > MOST_INPUT_BYTES) {
       return only(Outcome.NEEDS_JOB);
     }
     tools.workers().warm(task);
@@ -162,7 +163,7 @@ public final class DirectHost implements TransferServer.QueryHost {
         tools
             .transfers()
             .fetchToFiles(
-                stored.stream().map(object -> ObjectSlice.ofChunk(object.getId())).toList(),
+                stored.stream().map(ObjectSlice::of).distinct().toList(),
                 Locations.getDefaultInstance(),
                 _ -> folders.own().resolve("chunks"),
                 _ -> {});
@@ -178,7 +179,7 @@ public final class DirectHost implements TransferServer.QueryHost {
             .setTask(task)
             .setScratch(work.toString())
             .setMostMillis(MOST_MILLIS)
-            .addAllShipped(fetched.found().values())
+            .addAllShipped(ChunkFetcher.withSections(fetched.found()))
             .addAllShipped(lyingIn(carried, request.getChunksList()))
             .addAllExtents(lyingIn(carried, request.getPiecesList()))
             .build();
@@ -196,15 +197,13 @@ public final class DirectHost implements TransferServer.QueryHost {
     }
   }
 
-  private static List<ObjectRef> storedInput(DirectTask request, Task task) {
-    Set<Long> seen = new HashSet<>();
-    request.getChunksList().forEach(extent -> seen.add(extent.getObject()));
+  private static List<Chunk> storedInput(DirectTask request, Task task) {
+    Set<Long> carried = new HashSet<>();
+    request.getChunksList().forEach(extent -> carried.add(extent.getObject()));
     return Stream.concat(
             task.getMap().getSplitsList().stream().flatMap(Splits::read),
-            task.getShippedList().stream()
-                .flatMap(file -> file.getManifest().getChunksList().stream()))
-        .map(Chunk::getObject)
-        .filter(object -> seen.add(object.getId()))
+            task.getShippedList().stream().flatMap(file -> Splits.read(file.getManifest())))
+        .filter(chunk -> !carried.contains(chunk.getObject().getId()))
         .toList();
   }
 

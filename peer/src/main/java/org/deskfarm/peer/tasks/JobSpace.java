@@ -17,6 +17,7 @@ import java.util.function.LongConsumer;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.KeyRanges;
+import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.Gather;
@@ -61,7 +62,7 @@ final class JobSpace {
             new ShipmentFetcher(tools, Files.createDirectories(codeFolder), progress).fetch(order);
         var chunks =
             task.getShippedList().stream()
-                .flatMap(f -> f.getManifest().getChunksList().stream())
+                .flatMap(f -> Splits.read(f.getManifest()))
                 .filter(chunk -> !large.containsKey(chunk.getObject().getId()));
         extents = new ArrayList<>(large.values());
         extents.addAll(

@@ -7,6 +7,7 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +23,9 @@ import org.deskfarm.query.SqlText;
 final class ParsedStatement {
   private final String text;
   private final Set<String> paths = new LinkedHashSet<>();
+
+  /** The names of its outermost WITH, where a stored view has its path. */
+  private final Set<String> views = new HashSet<>();
 
   /** How often each name that is no path stands in a FROM, in lower case. */
   private final Map<String, Integer> reads = new HashMap<>();
@@ -40,6 +44,11 @@ final class ParsedStatement {
     if (statements.size() != 1) {
       throw new RefusedStatementException(
           "A query must be one SELECT, but this has " + statements.size() + " statements.");
+    }
+    if (statements.get(0).getAsJsonObject().getAsJsonObject("node").get("cte_map")
+        instanceof JsonObject with) {
+      with.getAsJsonArray("map")
+          .forEach(each -> views.add(each.getAsJsonObject().get("key").getAsString()));
     }
     visit(statements);
   }
@@ -109,7 +118,7 @@ final class ParsedStatement {
         name,
         node.get("column_name_alias") instanceof JsonArray names ? names.size() : 0,
         Math::min);
-    if (!name.startsWith("/")) {
+    if (!name.startsWith("/") || views.contains(name)) {
       reads.merge(name.toLowerCase(Locale.ROOT), 1, Integer::sum);
       return;
     }

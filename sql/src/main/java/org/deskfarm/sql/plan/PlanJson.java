@@ -19,8 +19,8 @@ import java.util.Set;
  */
 final class PlanJson {
   static final String ONLY_SELECT =
-      "A query must be one SELECT. To keep its answer, give --output. To change rows, replace their"
-          + " file.";
+      "A query must be one SELECT. A statement can also create or drop a table or a view, or be one"
+          + " INSERT, UPDATE, DELETE or MERGE.";
 
   /** Under this, the classes that walk the tree have stack to spare. */
   private static final int DEEPEST = 1000;

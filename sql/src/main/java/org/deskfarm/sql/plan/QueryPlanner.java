@@ -25,7 +25,7 @@ import org.deskfarm.sql.plan.OperatorReader.ReadPlan;
 
 /** Has DuckDB parse, bind and optimise statements, in a database that can reach nothing else. */
 public final class QueryPlanner implements AutoCloseable {
-  static final String TABLE_HINT =
+  public static final String TABLE_HINT =
       "A table is a path or a pattern in the store, in single quotes, as in FROM '/claims'.";
 
   private static final int LONGEST_STATEMENT = 4_000_000;
@@ -303,6 +303,18 @@ public final class QueryPlanner implements AutoCloseable {
       // After an internal error, DuckDB's database takes no more statements.
       database.close();
       database = prepared(database.another());
+    }
+  }
+
+  /** Refuses a statement of any kind that DuckDB can't parse. */
+  public void checkSyntax(String statement) {
+    try {
+      var _ = parse(statement);
+    } catch (RefusedStatementException refusal) {
+      String reason = String.valueOf(refusal.getMessage());
+      if (!reason.equals(PlanJson.ONLY_SELECT) && !reason.startsWith("PIVOT statements")) {
+        throw refusal;
+      }
     }
   }
 

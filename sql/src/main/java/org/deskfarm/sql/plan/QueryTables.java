@@ -48,6 +48,9 @@ public final class QueryTables {
         QueryTable.newBuilder()
             .setPath(path)
             .setRows(schema.rows())
+            .setOfVectors(
+                schema.files().stream()
+                    .anyMatch(each -> each.file().getManifest().getTable().hasVectors()))
             .setBytes(
                 schema.files().stream()
                     .mapToLong(each -> TableSchema.asRead(each.file()).getSize())

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Spells out what a statement leaves unsaid, so that it survives when parts are copied. */
-final class StatementText {
+public final class StatementText {
   private record Edit(int start, int end, String text) {}
 
   private static final String BEFORE_VALUES = "SELECT * FROM (";
@@ -21,7 +21,7 @@ final class StatementText {
   private StatementText() {}
 
   /** DuckDB does this too before it parses, and then gives places in the shorter text. */
-  static String withPlainSpaces(String statement) {
+  public static String withPlainSpaces(String statement) {
     if (!ODD_SPACE.matcher(statement).find()) {
       return statement;
     }
@@ -39,7 +39,7 @@ final class StatementText {
   }
 
   /** Writes each {@code ?} as {@code $n}, with the number that DuckDB gives it. */
-  static String withNumberedParameters(String statement) {
+  public static String withNumberedParameters(String statement) {
     List<SqlPhrase> words = flattened(SqlPhrase.of(statement)).toList();
     List<Edit> edits = new ArrayList<>();
     int highest = 0;
@@ -124,7 +124,7 @@ final class StatementText {
     }
   }
 
-  private static Stream<SqlPhrase> flattened(List<SqlPhrase> phrases) {
+  public static Stream<SqlPhrase> flattened(List<SqlPhrase> phrases) {
     return phrases.stream()
         .flatMap(each -> Stream.concat(Stream.of(each), flattened(each.inside())));
   }

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -28,6 +29,7 @@ import org.deskfarm.core.store.state.Footprint;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Selection;
+import org.deskfarm.core.store.state.Spellings;
 import org.deskfarm.format.Replication;
 import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.text.OptionsInForce;
@@ -42,6 +44,7 @@ import org.deskfarm.format.wire.SkippedChunks;
 import org.deskfarm.format.wire.StageStart;
 import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TableWrite;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,7 +111,7 @@ public final class Admission {
                 : submission.getAdmittedBuilder())
             .addAllInputReaders(fetched.readers())
             .addAllVersions(fetched.versions());
-        if (!output.isEmpty()) {
+        if (!output.isEmpty() && TableChanges.writeOf(typed) != TableWrite.CHANGES_TABLE) {
           Admitted admitted =
               submission.hasDeferred() ? submission.getDeferred() : submission.getAdmitted();
           storage.checkOutputKeepsOwner(output, user, admitted.getInputReadersList());
@@ -215,8 +218,10 @@ public final class Admission {
       throw new Refused(Reason.UNAVAILABLE, MAX_RUNNING + " jobs are running already");
     }
     if (!onlyAnswers(job)) {
-      admitted.setOutput(storage.planOutput(job.getOutput(), user, job.getReplace()));
+      admitted.setOutput(
+          storage.planOutput(job.getOutput(), user, job.getReplace(), TableChanges.writeOf(job)));
     }
+    TableChanges.check(job, storage);
     if (job.getProgram().hasQuery()) {
       return submission.setAdmitted(
           withTables(job, submission.getJobBuilder(), user, admitted, input, slots));
@@ -294,6 +299,7 @@ public final class Admission {
       checkApart(job, input.named());
     }
     checkOptionsAreUsed(job, input.files());
+    TableChanges.checkReadsRows(job, input.files());
     return input;
   }
 
@@ -473,14 +479,23 @@ public final class Admission {
   /** An output above the input would replace it. One below it would be read by the next run. */
   private static void checkApart(SubmitJob job, List<String> paths) {
     String output = job.getOutput();
+    // A statement may read the table that it changes or replaces.
+    TableWrite write = TableChanges.writeOf(job);
+    if (write == TableWrite.CHANGES_TABLE) {
+      return;
+    }
+    Predicate<String> itself =
+        path ->
+            write == TableWrite.MAKES_TABLE
+                && Spellings.composed(Paths.tidyPattern(path)).equals(Spellings.composed(output));
     for (String named : paths) {
-      if (Paths.within(named, output)) {
+      if (Paths.within(named, output) && !itself.test(named)) {
         throw new Refused(
             Reason.INVALID, "the output " + output + " would replace the job's own input " + named);
       }
     }
     for (String typed : job.getInputsList()) {
-      if (Selection.covers(typed, output)) {
+      if (Selection.covers(typed, output) && !itself.test(typed)) {
         throw new Refused(
             Reason.INVALID,
             "the output %s is inside the input %s, so the next run would read it"

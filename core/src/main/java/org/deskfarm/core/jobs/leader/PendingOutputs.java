@@ -25,10 +25,14 @@ public final class PendingOutputs {
   private final boolean currentInput;
   private final String user;
 
+  /** As in any database, a statement sees a table as its last commit left it. */
+  private final boolean readsCommittedTables;
+
   public PendingOutputs(Collection<JobStatus> unfinished, SubmitJobOrBuilder job, String user) {
     unfinished.forEach(each -> this.unfinished.put(each.getJob(), each));
     this.user = user;
     currentInput = job.getCurrentInput();
+    readsCommittedTables = job.getOutput().isEmpty() || job.getProgram().getQuery().hasChange();
     for (Deque<Long> next = new ArrayDeque<>(job.getAfterList()); !next.isEmpty(); ) {
       JobStatus earlier = this.unfinished.get(next.remove());
       if (earlier != null && awaited.add(earlier.getJob())) {
@@ -50,6 +54,7 @@ public final class PendingOutputs {
       if (!currentInput
           && other.getUser().equals(user)
           && !awaited.contains(other.getJob())
+          && !(readsCommittedTables && other.getQuery().hasChangedRows())
           && touches(typed, other.getOutput())) {
         throw new Refused(
             Reason.INVALID,

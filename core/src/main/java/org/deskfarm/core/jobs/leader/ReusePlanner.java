@@ -180,6 +180,7 @@ final class ReusePlanner {
               boolean same =
                   file >= 0
                       && files.manifest(file).start() == kept.getContent()
+                      && files.deadDigest(file) == kept.getDeadRows()
                       && splits.firstSplit(file + 1) - splits.firstSplit(file) == kept.getSplits();
               return same ? file : -1;
             })

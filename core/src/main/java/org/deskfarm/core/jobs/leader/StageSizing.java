@@ -58,7 +58,10 @@ final class StageSizing {
               .formatted(program.getMapsCount(), broadcast));
     }
     checkSize(query, program);
-    if (program.getAnswer() && !asked.getOutput().isEmpty() && asked.getShippedCount() == 0) {
+    if (!query.plan().hasChange()
+        && program.getAnswer()
+        && !asked.getOutput().isEmpty()
+        && asked.getShippedCount() == 0) {
       var _ = StoredColumns.of(query.plan());
     }
     long bytes = StageSpecs.scannedBytes(query, program);

@@ -12,9 +12,11 @@ import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TableWrite;
 import org.jspecify.annotations.Nullable;
 
 /** A token stands for one job on one frozen input, for as long as that job's output is in place. */
@@ -23,6 +25,15 @@ final class SubmitTokens {
 
   /** A digest of the input and of all in the job that can bear on its output. */
   static ByteString fingerprint(SubmitJob job, ChosenFiles input) {
+    QueryPlan plan = job.getProgram().getQuery();
+    if (plan.hasChange()) {
+      // Its own commit alters its input and its plan.
+      return JobDigests.sha256(
+          QueryPlan.newBuilder()
+              .setStatementDigest(plan.getStatementDigest())
+              .setParametersDigest(plan.getParametersDigest())
+              .build());
+    }
     return JobDigests.sha256(essence(job).clearInputs().clearAfter().build(), input);
   }
 
@@ -82,6 +93,16 @@ final class SubmitTokens {
     for (JobHistory earlier : namesakes) {
       String output = earlier.status().getOutput();
       boolean running = earlier.state() == JobState.RUNNING;
+      if (TableChanges.writeOf(job) == TableWrite.CHANGES_TABLE
+          && (running || earlier.state() == JobState.COMMITTED)) {
+        // It is made once, however the table has changed since.
+        if (earlier.fingerprint().equals(fingerprint)) {
+          return Optional.of(earlier);
+        }
+        throw new Refused(
+            Reason.EXISTS,
+            "that token belongs to job " + earlier.id() + ", which is another statement");
+      }
       if (!running && !storage.holdsOutput(output, earlier.id())) {
         continue;
       }

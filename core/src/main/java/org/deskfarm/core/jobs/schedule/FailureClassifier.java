@@ -229,7 +229,7 @@ final class FailureClassifier {
     Predicate<Chunk> damaged = chunk -> chunk.getObject().getId() == failure.getDamagedObject();
     for (int split : task.getMap().getSplitNumbersList()) {
       if (job.splits.chunks(split).stream().anyMatch(damaged)) {
-        return job.splits.fileKey(split);
+        return job.splits.fileKey(split, failure.getDamagedObject());
       }
     }
     for (ShippedFile file : task.getShippedList()) {

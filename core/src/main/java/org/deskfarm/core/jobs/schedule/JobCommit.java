@@ -60,7 +60,7 @@ final class JobCommit {
         || job.history.state() != JobState.RUNNING) {
       return;
     }
-    String objection = tags == null ? objection() : null;
+    String objection = tags == null || taggedObjects != job.digestOfObjects() ? objection() : null;
     if (objection != null) {
       append(JobRecord.newBuilder().setStop(objection));
     } else if (!job.publishes()) {

@@ -7,17 +7,22 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.DeadRows;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Split;
+import org.deskfarm.format.wire.StageProgram;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.query.StageSources;
 
 /**
  * A job's frozen input, cut into numbered splits that share no record and miss none, but for those
@@ -88,13 +93,23 @@ public final class JobInput {
     fileStarts = new Starts(files.count());
     var skipped = new SkippedInput(files, fragmentStarts, spec.getSkippedList());
     for (int file = 0; file < files.count(); file++) {
-      long splits = cut(file, skipped.next());
+      BitSet unread = skipped.next();
+      long splits = hasRows(file, spec.getProgram().getStage()) ? cut(file, unread) : 0;
       fileStarts.set(file + 1, fileStarts.get(file) + (int) splits);
       exactCount += splits;
     }
     sized = new int[Math.clamp(exactCount, 1, SIZES_KEPT)];
     sizes = new long[sized.length];
     objects = new long[sized.length];
+  }
+
+  /** A table's vectors are among its files so that they are kept. */
+  private boolean hasRows(int file, StageProgram stage) {
+    return files.manifest(file).inTable() != TableFile.KindCase.VECTORS
+        || (stage.getFirstFilesCount() > 0
+            && StageSources.shared(stage.getSql().getMaps(runOf(file, fragmentStarts)))
+                .filter(source -> stage.getTables(source.getTable()).getOfVectors())
+                .isPresent());
   }
 
   public FileList files() {
@@ -210,8 +225,9 @@ public final class JobInput {
   }
 
   /** For the leader alone: a task gets only its chunks' keys. */
-  public ByteString fileKey(int split) {
-    return files.manifest(file(split)).head().getKey();
+  public ByteString fileKey(int split, long object) {
+    return Objects.requireNonNullElseGet(
+        files.deadRows().fileKey(object), () -> files.manifest(file(split)).head().getKey());
   }
 
   /** If so, {@link #chunks} has only the split's own. */
@@ -220,7 +236,7 @@ public final class JobInput {
       return false;
     }
     PackedManifest file = files.manifest(file(split));
-    return file.selfContainedChunks() && !whole(file);
+    return file.selfContainedChunks() && !whole(file) && files.vectorObject(file(split)) == 0;
   }
 
   Split describe(int split) {
@@ -248,8 +264,12 @@ public final class JobInput {
 
   private Split.Builder unnamed(Place place) {
     PackedManifest file = files.manifest(place.file);
-    Manifest head = file.head().setIndivisible(whole(file)).build();
-    return Splits.of(head, file.chunks(), place.chunk, records)
+    Manifest.Builder head = file.head().setIndivisible(whole(file));
+    DeadRows dead = files.deadRows(place.file);
+    if (dead != null) {
+      head.setDeadRows(dead);
+    }
+    return Splits.of(head.build(), file.chunks(), place.chunk, records)
         .setSlice(place.slice)
         .setSlices(place.slices);
   }

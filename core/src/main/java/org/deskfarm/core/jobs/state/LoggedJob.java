@@ -354,11 +354,19 @@ public final class LoggedJob {
     if (misnamed != null) {
       return misnamed;
     }
+    ChangeOutput change = ChangeOutput.of(this, storage);
+    if (change != null) {
+      return change.flaw();
+    }
     return agreement.conclude(
         IntStream.range(0, splits.files().count()).mapToObj(splits.files()::path).iterator());
   }
 
   public List<NamedFile> outputFiles() {
+    ChangeOutput change = ChangeOutput.of(this, storage);
+    if (change != null) {
+      return change.files();
+    }
     TextOptions reading = outputReading();
     List<NamedFile> files = new ArrayList<>();
     List<List<Winner>> parts = winners.files();

@@ -46,6 +46,9 @@ public final class LoggedQuery {
     this.spec = spec;
     this.storage = storage;
     serial = image.getSerial();
+    if (plan().hasChange()) {
+      history.query().setChangedRows(0);
+    }
     history
         .query()
         .setSkippedBytes(
@@ -183,6 +186,9 @@ public final class LoggedQuery {
   /** In any way. */
   void stageEnded(LoggedJob job) {
     history.absorb(job.history);
+    if (job.history.state() == JobState.COMMITTED && job.spec.getProgram().getStage().hasChange()) {
+      history.query().setChangedRows(ChangeOutput.changedRows(job));
+    }
     if (job.history.state() == JobState.COMMITTED && !job.publishes()) {
       StageImage.Builder stage = stage(job.id()).toBuilder().setSerialAtCommit(serial);
       stages.put(job.id(), stage.setSize(StageOutputs.size(job.winners.parts())).build());

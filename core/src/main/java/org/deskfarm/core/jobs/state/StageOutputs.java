@@ -55,8 +55,17 @@ final class StageOutputs {
                 ? stage.getFunctionColumnsList()
                 : (program.hasReduce() ? program.getReduce() : program.getMaps(0))
                     .getColumnsList());
-    part.setColumns(ColumnList.newBuilder().addAllColumns(columns).build().toByteString())
-        .setSummary(FileSummary.newBuilder().setRows(size(writers).getRows()))
+    FileSummary.Builder summary =
+        declare(part, columns).getSummaryBuilder().setRows(size(writers).getRows());
+    if (writers.size() == 1 && writers.getFirst().getOutput().getWrittenCount() == 1) {
+      summary.addAllRanges(
+          writers.getFirst().getOutput().getWritten(0).getSummary().getRangesList());
+    }
+  }
+
+  /** For a file of rows that a query has spelled. */
+  static Manifest.Builder declare(Manifest.Builder file, List<TypedColumn> columns) {
+    return file.setColumns(ColumnList.newBuilder().addAllColumns(columns).build().toByteString())
         .setReading(
             TextOptions.newBuilder()
                 .addAllColumns(columns.stream().map(TypedColumn::getName).toList())

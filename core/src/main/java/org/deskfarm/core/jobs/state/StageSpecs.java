@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.format.wire.Manifest;
@@ -20,6 +21,7 @@ import org.deskfarm.format.wire.SqlSource;
 import org.deskfarm.format.wire.StageProgram;
 import org.deskfarm.format.wire.StageStart;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.query.StageSources;
 
 /** Makes an ordinary job of a query's stage, from the files that the query holds. */
@@ -56,6 +58,9 @@ public final class StageSpecs {
     program.getMapsList().forEach(map -> spec.addSkipped(skipped(query, map)));
     if (program.getAnswer() && !whole.getOutput().isEmpty()) {
       stage.setPublishes(true);
+      if (query.plan().hasChange()) {
+        stage.setChange(query.plan().getChange());
+      }
       spec.setOutput(whole.getOutput()).setReplace(whole.getReplace()).setPartSuffix(".csv");
     }
     if (program.getAnswer() && whole.getShippedCount() > 0) {
@@ -95,11 +100,18 @@ public final class StageSpecs {
         FileList files = query.files(source).asReadBy(query.spec().getProgram());
         for (int file = 0; file < files.count(); file++) {
           PackedManifest manifest = files.manifest(file);
+          if (!hasRows(query, source, manifest)) {
+            continue;
+          }
           shipped.add(
               ShippedFile.newBuilder()
                   .setName(name)
                   .setPath(files.path(file))
-                  .setManifest(manifest.head().addAllChunks(manifest.chunks()))
+                  .setManifest(
+                      files
+                          .deadRows()
+                          .headOf(files.path(file), manifest)
+                          .addAllChunks(manifest.chunks()))
                   .build());
         }
       }
@@ -110,13 +122,23 @@ public final class StageSpecs {
   /** An empty file is one split, so a fragment with nothing to share runs once. */
   private static FileList shared(LoggedQuery query, SqlFragment map) {
     return StageSources.shared(map)
+        .filter(
+            source -> {
+              FileList files = query.files(source);
+              return IntStream.range(0, files.count())
+                  .anyMatch(file -> hasRows(query, source, files.manifest(file)));
+            })
         .map(query::files)
-        .filter(files -> files.count() > 0)
         .orElseGet(StageSpecs::noTable);
   }
 
   private static FileList noTable() {
     return FileList.nameless("no table", Manifest.getDefaultInstance());
+  }
+
+  private static boolean hasRows(LoggedQuery query, SqlSource source, PackedManifest file) {
+    return file.inTable() != TableFile.KindCase.VECTORS
+        || query.plan().getTables(source.getTable()).getOfVectors();
   }
 
   /** The size of the {@link #input} that is not skipped. */

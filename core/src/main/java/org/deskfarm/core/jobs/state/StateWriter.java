@@ -91,6 +91,7 @@ public final class StateWriter {
           KeptFile.newBuilder()
               .setPath(files.path(file))
               .setContent(files.manifest(file).start())
+              .setDeadRows(files.deadDigest(file))
               .setSplits(splits)
               .setCohort(plan.getCohorts(file))
               .setInBase(splits > 0 && baseSplits.get(job.splits.firstSplit(file))));

@@ -30,6 +30,7 @@ import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.StoredObject;
+import org.deskfarm.format.wire.TableWrite;
 import org.deskfarm.format.wire.TimePassed;
 import org.deskfarm.format.wire.VersionRead;
 import org.jspecify.annotations.Nullable;
@@ -343,8 +344,13 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
-  public Reservation planOutput(String path, Identity user, boolean replace) {
-    return outputs.plan(path, user, replace);
+  public Reservation planOutput(String path, Identity user, boolean replace, TableWrite write) {
+    return outputs.plan(path, user, replace, write);
+  }
+
+  @Override
+  public TableCommits tables() {
+    return outputs.tables;
   }
 
   @Override

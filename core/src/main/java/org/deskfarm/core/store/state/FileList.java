@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -13,9 +14,11 @@ import java.util.stream.LongStream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.ChosenFiles;
+import org.deskfarm.format.wire.DeadRows;
 import org.deskfarm.format.wire.FolderFiles;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.TableFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,8 @@ public final class FileList {
   private final int[] runStarts;
 
   private final boolean unpacked;
+
+  private @Nullable DeadRowIndex deadRows;
 
   private FileList(FileList stored) {
     names = stored.names;
@@ -75,8 +80,45 @@ public final class FileList {
   }
 
   public String path(int file) {
+    return Paths.join(folderOf(file), names[file]);
+  }
+
+  private String folderOf(int file) {
     int found = Arrays.binarySearch(runStarts, file);
-    return Paths.join(folders[found >= 0 ? found : -found - 2], names[file]);
+    return folders[found >= 0 ? found : -found - 2];
+  }
+
+  public DeadRowIndex deadRows() {
+    if (deadRows == null) {
+      deadRows = new DeadRowIndex(this);
+    }
+    return deadRows;
+  }
+
+  /** Null unless the file is a table's part that has any. */
+  public @Nullable DeadRows deadRows(int file) {
+    return deadRows().isEmpty() ? null : deadRows().of(folderOf(file), names[file], manifest(file));
+  }
+
+  /** The digest of those, or 0. */
+  public long deadDigest(int file) {
+    DeadRows dead = deadRows(file);
+    return dead == null ? 0 : dead.getDigest();
+  }
+
+  /** The object that has the vector of those, or 0. */
+  public long vectorObject(int file) {
+    return deadRows().isEmpty()
+        ? 0
+        : deadRows().objectOf(folderOf(file), names[file], manifest(file));
+  }
+
+  /** The path of a declared table that it has, if it has any. */
+  public Optional<String> anyTable() {
+    return IntStream.range(0, count())
+        .filter(file -> manifest(file).inTable() == TableFile.KindCase.HEAD)
+        .mapToObj(this::folderOf)
+        .findFirst();
   }
 
   public PackedManifest manifest(int file) {

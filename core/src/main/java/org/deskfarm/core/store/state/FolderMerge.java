@@ -129,6 +129,9 @@ final class FolderMerge {
 
   private void merge(Spot folder, Inode arriving) {
     requireWrite(folder);
+    if (TableFolder.is(folder.node())) {
+      throw TableFolder.unnameable(folder.path());
+    }
     int before = added.size();
     // Another client may have made a name in its other spelling since this one listed the folder.
     var stored = new Spellings.Lookup(folder.node().children().keySet());
@@ -221,6 +224,7 @@ final class FolderMerge {
             && writes(spot)
             && !spot.node().isFolder()
             && !spot.node().isKeptState()
+            && !spot.node().packed().isOfTable()
             && spot.node().packed().start() == file.getStart()
         ? spot
         : null;

@@ -352,6 +352,7 @@ public final class FolderSnapshots {
   private void create(String path, String name, Clearance clearance) {
     clearance.requireRead(path);
     requireOutside(path);
+    names.requireOutsideTables(path);
     Inode node = names.get(path);
     Spot spot = names.spot(path);
     String owner = spot.audience().owner();

@@ -544,10 +544,13 @@ public final class Inode {
 
   Entry.Builder toEntry(String path) {
     var entry = naming == null ? Entry.newBuilder() : Entry.newBuilder().setNaming(naming);
+    TableFolder table = TableFolder.of(this);
     return entry
         .setPath(path)
         .setFolder(isFolder())
         .setKeptState(isKeptState())
+        .setTable(table != null)
+        .setView(table != null && !table.head().getDefinition().getView().isEmpty())
         .setSize(size)
         .setStart(manifest == null ? 0 : manifest.start())
         .setOwner(owner)

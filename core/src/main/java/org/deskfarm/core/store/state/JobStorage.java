@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.StoredObject;
+import org.deskfarm.format.wire.TableWrite;
 import org.deskfarm.format.wire.VersionRead;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +87,13 @@ public interface JobStorage {
    * For the leader: refuses unless the user's job may write to this tidy path, and says whose the
    * output would be. Only a job's output may be replaced. Changes nothing.
    */
-  Reservation planOutput(String path, Identity user, boolean replace);
+  default Reservation planOutput(String path, Identity user, boolean replace) {
+    return planOutput(path, user, replace, TableWrite.NO_TABLE);
+  }
+
+  Reservation planOutput(String path, Identity user, boolean replace, TableWrite write);
+
+  TableCommits tables();
 
   /**
    * For the leader: the rights that {@link #planOutput} asks for, of a name that may be reserved.

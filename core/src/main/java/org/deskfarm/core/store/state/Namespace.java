@@ -146,6 +146,7 @@ public final class Namespace {
   /** Refuses unless this user could give this name to something now, in place of what has it. */
   void checkReplaceable(String path, Identity user) {
     checkMayReplace(path, user);
+    requireNoTable(path);
     reservations.checkFree(path, clearance(user));
   }
 
@@ -170,6 +171,7 @@ public final class Namespace {
     } else {
       clearance(user).requireSight(path);
       checkUsable(path, user, ownerAt(path, user.name()));
+      requireNoTable(path);
       reservations.checkFree(path, clearance(user));
     }
     if (find(path) != null) {
@@ -314,6 +316,8 @@ public final class Namespace {
         checkUnclaimed(folder, user, parentOwner);
       } else if (!parent.isFolder()) {
         throw new Refused(INVALID, folder + " is a file, not a folder");
+      } else if (TableFolder.is(parent)) {
+        throw TableFolder.unnameable(folder);
       }
     }
     Clearance clearance = clearance(user);
@@ -379,12 +383,31 @@ public final class Namespace {
     Clearance clearance = clearance(user);
     clearance.requireSight(path);
     snapshots.requireOutside(path);
+    requireOutsideTables(path);
     Inode node = get(path);
     Clearance.Spot foreign = firstForeign(clearance.wayTo(path).getLast(), clearance);
     if (foreign != null) {
       throw foreign(foreign, user);
     }
     return node;
+  }
+
+  /** For a user who may see the path. */
+  void requireOutsideTables(String path) {
+    for (String above = path; !above.equals(Paths.ROOT); ) {
+      above = Paths.parent(above);
+      if (TableFolder.is(find(above))) {
+        throw TableFolder.unnameable(above);
+      }
+    }
+  }
+
+  /** Only a statement takes the place of a table, or adds to it. */
+  private void requireNoTable(String path) {
+    if (TableFolder.is(find(path))) {
+      throw new Refused(
+          EXISTS, path + " is a table; change it with `deskfarm sql`, or drop it first");
+    }
   }
 
   /** A common folder is only as much the user's as all that is in it. */

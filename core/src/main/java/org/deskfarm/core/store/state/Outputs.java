@@ -10,11 +10,13 @@ import java.util.List;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.Sharing;
+import org.deskfarm.format.wire.TableWrite;
 import org.jspecify.annotations.Nullable;
 
 /** Jobs' outputs in the tree: what one may replace, whose it is, and how it appears. */
@@ -25,23 +27,36 @@ final class Outputs {
   private final ObjectTable table;
   private final ObjectLifecycle holdings;
   private final Namespace names;
+  final TableCommits tables;
 
   Outputs(StoreClock clock, ObjectTable table, ObjectLifecycle holdings, Namespace names) {
     this.clock = clock;
     this.table = table;
     this.holdings = holdings;
     this.names = names;
+    tables = new TableCommits(holdings, names);
   }
 
-  Reservation plan(String path, Identity user, boolean replace) {
-    checkWritable(path, user, replace);
-    names.checkRoomForParts(path);
+  Reservation plan(String path, Identity user, boolean replace, TableWrite write) {
     Inode old = names.find(path);
-    String stray = old == null ? null : notOutput(path, old);
+    boolean onTable =
+        write == TableWrite.CHANGES_TABLE
+            || (write == TableWrite.MAKES_TABLE && replace && TableFolder.is(old));
+    if (onTable) {
+      tables.checkWritable(path, user, write);
+    } else {
+      checkWritable(path, user, replace);
+    }
+    names.checkRoomForParts(
+        write == TableWrite.NO_TABLE ? path : Paths.join(path, TableNames.part(0, Long.MAX_VALUE)));
+    String stray = old == null || onTable ? null : notOutput(path, old);
     if (stray != null) {
       throw new Refused(
           EXISTS,
-          "--replace only replaces a job's output, and "
+          (write == TableWrite.NO_TABLE
+                  ? "--replace only replaces"
+                  : "OR REPLACE only replaces a table or")
+              + " a job's output, and "
               + (stray.equals(path) ? path + " isn't one" : stray + " isn't part of one")
               + "; move or remove it first");
     }
@@ -49,12 +64,13 @@ final class Outputs {
         .setPath(path)
         .setOwner(names.ownerAt(path, user.name()))
         .setReplace(replace)
+        .setTable(write)
         .build();
   }
 
   /** Checks again, since the tree may have changed since the leader planned this. */
   void reserve(Reservation planned, Identity user) {
-    Reservation now = plan(planned.getPath(), user, planned.getReplace());
+    Reservation now = plan(planned.getPath(), user, planned.getReplace(), planned.getTable());
     if (!now.getOwner().equals(planned.getOwner())) {
       throw new Refused(EXISTS, planned.getPath() + " now belongs to " + now.getOwner());
     }
@@ -108,6 +124,9 @@ final class Outputs {
 
   CommitDraft draft(String path, String submitter, List<NamedFile> files, Preparation preparation) {
     Reservation reservation = names.reservations.at(path);
+    if (reservation.getTable() == TableWrite.CHANGES_TABLE) {
+      return tables.draft(path, submitter, files, preparation);
+    }
     // Release 0.1.0 noted only the path.
     boolean legacy = reservation.getJob() == 0;
     String ownerOfPlace = legacy ? submitter : reservation.getOwner();
@@ -144,6 +163,10 @@ final class Outputs {
   }
 
   void publish(String path, String submitter, List<NamedFile> files, Preparation preparation) {
+    if (names.reservations.at(path).getTable() == TableWrite.CHANGES_TABLE) {
+      tables.publish(path, submitter, files, preparation);
+      return;
+    }
     Inode folder = draft(path, submitter, files, preparation).nodeAt(path);
     String ownerOfPlace = names.endReservation(path);
     var chunks = new LongArrayList();

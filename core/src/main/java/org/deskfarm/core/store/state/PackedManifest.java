@@ -24,6 +24,7 @@ import org.deskfarm.format.text.ReadBack;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.TableFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ public final class PackedManifest {
   private final boolean lineInEveryChunk;
   private final boolean rowInEveryChunk;
   private final boolean selfContainedChunks;
+  private final TableFile.KindCase inTable;
 
   /** {@code Manifest.unpacked}, which {@link #bytes} leaves out. */
   private final @Nullable PackedManifest unpacked;
@@ -110,6 +112,7 @@ public final class PackedManifest {
             && rowInEveryChunk
             && lines.getMax() == 0
             && rows.getMax() == 0;
+    inTable = manifest.getTable().getKindCase();
     factsHash = hashOfFacts();
   }
 
@@ -119,7 +122,8 @@ public final class PackedManifest {
             | (hasTail ? 2 : 0)
             | (lineInEveryChunk ? 4 : 0)
             | (rowInEveryChunk ? 8 : 0)
-            | (selfContainedChunks ? 16 : 0);
+            | (selfContainedChunks ? 16 : 0)
+            | inTable.getNumber() << 5;
     return Long.hashCode(size ^ packedBytes ^ start) ^ longestChunk ^ flags;
   }
 
@@ -229,6 +233,15 @@ public final class PackedManifest {
     return checked().selfContainedChunks;
   }
 
+  /** What it is to a declared table. */
+  public TableFile.KindCase inTable() {
+    return checked().inTable;
+  }
+
+  public boolean isOfTable() {
+    return inTable() != TableFile.KindCase.KIND_NOT_SET;
+  }
+
   public ByteString columns() {
     byte[] serialised = columns.getBytes(ISO_8859_1);
     if (ReadBack.checksum(serialised, 0, serialised.length) != columnsChecksum) {
@@ -243,7 +256,9 @@ public final class PackedManifest {
    */
   public Manifest.Builder headAsCommitted() {
     Manifest.Builder head = head();
-    return head.getSummary().hasVerdict() ? head.setColumns(columns()) : head.clearSummary();
+    return head.getSummary().hasVerdict() || isOfTable()
+        ? head.setColumns(columns())
+        : head.clearSummary();
   }
 
   /** Equal just where the {@link #columns} are, and as long. */

@@ -91,7 +91,8 @@ public final class Reads {
 
       @Override
       protected void add(String path, PackedManifest manifest, int from, int to) {
-        var part = manifest.head().addAllChunks(manifest.chunks().subList(from, to));
+        var part =
+            all.deadRows().headOf(path, manifest).addAllChunks(manifest.chunks().subList(from, to));
         if (request.getColumns()) {
           part.setColumns(manifest.columns());
         }
@@ -106,7 +107,7 @@ public final class Reads {
           part.getUnpackedBuilder().setSize(text.size());
         }
         if (request.getKeptStates()) {
-          part.clearKey();
+          part.clearKey().clearDeadRows();
         }
         opened.addFiles(file.setManifest(ChunkKeys.handOut(part)));
         opened.setContinued(opened.getContinued() || from > 0);
@@ -147,7 +148,8 @@ public final class Reads {
       throw new Refused(INVALID, folder + " is a file, not a folder");
     }
     FileList all = TreeWalk.files(node == null ? Map.of() : Map.of(folder, node), (_, _) -> true);
-    FileList files = closed.isEmpty() ? all : all.only(file -> !closed.contains(all.node(file)));
+    FileList files =
+        all.only(file -> !closed.contains(all.node(file)) && !all.manifest(file).isOfTable());
     var listed = StampedFiles.newBuilder();
     return new FilePages(files) {
       private int count;
@@ -210,8 +212,9 @@ public final class Reads {
     var found = new FileList.Builder();
     Set<Inode> closed = new HashSet<>();
     for (Clearance.Spot spot : spots) {
-      if (!spot.node().isFolder()) {
+      if (!spot.node().isFolder() || TableFolder.is(spot.node())) {
         found.add(Paths.parent(spot.path()), Paths.name(spot.path()), spot.node());
+        continue;
       }
       // Whoever reads a folder must be able to tell that they don't have all of it.
       boolean showsAll = !spot.audience().isCommon() && clearance.reads(spot.audience());

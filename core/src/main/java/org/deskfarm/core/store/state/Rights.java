@@ -44,6 +44,7 @@ public final class Rights {
     }
     clearance.requireSight(path);
     names.snapshots.requireOutside(path);
+    names.requireOutsideTables(path);
     Inode node = names.get(path);
     String owner = clearance.audienceAt(path).owner();
     requireOwner(path, owner, clearance);

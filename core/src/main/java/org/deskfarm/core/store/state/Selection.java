@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Clearance.Spot;
 import org.deskfarm.format.WorkBudget;
+import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.text.CommitMarkers;
 import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.PrincipalSet;
@@ -70,6 +71,7 @@ public final class Selection {
     var named = new TreeMap<String, Inode>();
     typed.forEach(each -> named.putAll(matches(each)));
     FileList files = TreeWalk.files(named, this::taken);
+    TableFolder.requireRows(files);
     leftOut.removeAll(named.keySet());
     leftOut.addAll(tableLogs);
     String objection = InputNames.objectionToLeavingOut(leftOut);
@@ -217,6 +219,14 @@ public final class Selection {
           throw denied(typed, folder);
         }
         for (Spot child : children) {
+          // A change reads a table's vectors as rows.
+          if (TableFolder.is(folder.node())
+              && !(whole
+                  && TableNames.isOfVectors(part)
+                  && path.endsWith("/" + part)
+                  && !NamePattern.isPattern(part))) {
+            throw TableFolder.unnameable(folder.path());
+          }
           charge(child.path());
           below.put(child.path(), child);
         }

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.TableFile;
 
 /**
  * Lists the files of a tree in the order of their whole paths, without building those paths. Unless
@@ -78,6 +79,11 @@ public final class TreeWalk {
     if (folder.children().isEmpty()) {
       emptyFolders.accept(path);
     }
+    TableFolder table = keptStates ? null : TableFolder.of(folder);
+    if (table != null) {
+      addTable(path, table);
+      return;
+    }
     // A folder's files sort as its name and a slash would: "a.csv" comes before "a/z".
     var waiting = new PriorityQueue<String>(Comparator.comparing(name -> name + "/"));
     folder
@@ -101,6 +107,21 @@ public final class TreeWalk {
       String next = waiting.remove();
       addFolder(Paths.join(path, next), folder.child(next));
     }
+  }
+
+  /** One that isn't whole comes without its head, so nothing takes its parts for rows. */
+  private void addTable(String path, TableFolder table) {
+    Map<String, Inode> members = table.whole();
+    (members != null ? members : table.node().children())
+        .forEach(
+            (name, child) -> {
+              if (child.isFolder()) {
+                String inside = Paths.join(path, name);
+                child.children().forEach((each, file) -> files.add(inside, each, file));
+              } else if (members != null || child.packed().inTable() != TableFile.KindCase.HEAD) {
+                files.add(path, name, child);
+              }
+            });
   }
 
   private static FileList sortedAndDistinct(FileList files) {

@@ -1,5 +1,7 @@
 package org.deskfarm.engine.input.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import org.deskfarm.engine.input.scan.Readers;
 import org.deskfarm.engine.input.scan.RowInput;
 import org.deskfarm.engine.input.scan.RowReader;
 import org.deskfarm.engine.input.scan.Source;
+import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.schema.FolderValue;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.Program;
@@ -149,7 +152,7 @@ public final class TableFeed implements BlockSource, Closeable {
 
   private FileFeed open(Source source) throws IOException {
     // The header was judged when the table was described.
-    RowInput rows = readers.open(source, _ -> {});
+    RowInput rows = readers.open(table.getShowsHidden() ? source.showingSource() : source, _ -> {});
     input = rows;
     lastPath = source.path();
     rowsLeft =
@@ -165,11 +168,14 @@ public final class TableFeed implements BlockSource, Closeable {
     requireKnown(names, source);
     absent.clear();
     List<FedColumn> present = new ArrayList<>();
+    FedColumn positions = null;
     for (int column = 0; column < targets.size(); column++) {
       FedColumn target = targets.get(column);
       target.place = names.indexOf(columns.get(column).getName());
       if (target.place >= 0) {
         present.add(target);
+      } else if (table.getShowsHidden() && target.type.getName().equals(TableNames.ROW)) {
+        positions = target;
       } else {
         absent.put(target, FolderValue.named(target.type.getName(), rows.folderValues()));
       }
@@ -177,7 +183,12 @@ public final class TableFeed implements BlockSource, Closeable {
     file =
         rows instanceof ParquetRows parquet
             ? new ParquetFeed(parquet, present)
-            : new TextFeed((RowReader) rows, present);
+            : new TextFeed(
+                (RowReader) rows,
+                present,
+                positions == null
+                    ? null
+                    : new RowPositions(requireNonNull(source.part()), positions));
     return file;
   }
 

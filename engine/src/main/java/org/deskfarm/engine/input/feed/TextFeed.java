@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
 final class TextFeed implements FileFeed {
   private final RowReader reader;
   private final List<TextColumnFeed> columns;
+  private final @Nullable RowPositions positions;
 
   /** Null while the rows come as text. */
   private @Nullable TableRows table;
 
   private int nextRow;
 
-  TextFeed(RowReader reader, List<FedColumn> targets) {
+  TextFeed(RowReader reader, List<FedColumn> targets, @Nullable RowPositions positions) {
+    this.positions = positions;
     this.reader = reader;
     columns = targets.stream().map(target -> new TextColumnFeed(reader, target)).toList();
   }
@@ -36,6 +38,9 @@ final class TextFeed implements FileFeed {
         for (TextColumnFeed column : columns) {
           column.addField();
         }
+        if (positions != null) {
+          positions.add(reader.lineNumber());
+        }
         bytes += reader.recordBytes();
       }
     } catch (BadRecordException e) {
@@ -51,6 +56,9 @@ final class TextFeed implements FileFeed {
     int count = Math.min(mostRows, stored.table.rows() - nextRow);
     for (TextColumnFeed column : columns) {
       column.add(stored, nextRow, count);
+    }
+    if (positions != null) {
+      positions.add(stored, nextRow, count);
     }
     nextRow += count;
     // After each part, since a fragment that has rows enough asks for no more.

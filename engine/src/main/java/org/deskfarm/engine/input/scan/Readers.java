@@ -75,6 +75,9 @@ public final class Readers {
           source.path()
               + ": the file is a Parquet file, which has rows and no lines; read it with"
               + " --csv-columns, or with a Java CsvJob");
+    } else if (source.part() != null) {
+      throw new TaskException(
+          Blame.INPUT, source.path() + " is a part of a table, which has rows and no lines");
     }
     reportLineBreakSigns(optionsOf(source).getLineBreakSigns());
     return new LineReader(source, this);

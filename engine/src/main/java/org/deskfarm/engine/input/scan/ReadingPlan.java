@@ -3,6 +3,9 @@ package org.deskfarm.engine.input.scan;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.deskfarm.format.declared.TableNames;
+import org.deskfarm.format.wire.Quoting;
 
 /**
  * All that a {@link RowReader} must know of a file before it reads any split of it.
@@ -33,11 +36,23 @@ public record ReadingPlan(
 
   /** Every row is a record of these columns, whatever it looks like. */
   public static ReadingPlan declared(List<String> names, Dialect dialect) {
+    return declared(names, dialect, names.size());
+  }
+
+  /** Of a declared table, whose rows each end with a hidden column. */
+  static ReadingPlan ofPart(List<String> names, boolean showsSource) {
+    return declared(
+        showsSource ? Stream.concat(names.stream(), Stream.of(TableNames.SOURCE)).toList() : names,
+        new Dialect((byte) ',', Quoting.DOUBLED),
+        names.size() + 1);
+  }
+
+  private static ReadingPlan declared(List<String> names, Dialect dialect, int width) {
     return new ReadingPlan(
         dialect,
         false,
         names,
-        names.size(),
+        width,
         false,
         1,
         1,

@@ -42,7 +42,9 @@ public abstract sealed class RecordReader implements RecordInput permits LineRea
 
     ReadingPlan plan() throws IOException {
       try {
-        return readers.plans.plan(source, content.head(), options, readers.withheldFrom(source));
+        return source.part() != null
+            ? ReadingPlan.ofPart(options.getColumnsList(), source.showsSource())
+            : readers.plans.plan(source, content.head(), options, readers.withheldFrom(source));
       } catch (IOException | RuntimeException e) {
         close();
         throw e;

@@ -11,6 +11,7 @@ import org.deskfarm.engine.input.values.Dates;
 import org.deskfarm.engine.input.values.Numbers;
 import org.deskfarm.engine.input.values.Padding;
 import org.deskfarm.engine.input.values.TypedValue;
+import org.deskfarm.format.declared.DeadLines;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.schema.FolderValue;
 import org.deskfarm.format.table.Table;
@@ -39,6 +40,7 @@ public final class RowReader extends RecordReader implements RowInput {
   private final List<byte[]> folderBytes;
   private final boolean padded;
   private final TableRows tableRows;
+  private final @Nullable DeadLines dead;
   private @Nullable PlainValues plainValues;
   private @Nullable List<ColumnReading> readings;
 
@@ -63,6 +65,7 @@ public final class RowReader extends RecordReader implements RowInput {
         readers.reportGuess(source.path(), plan.dialect().delimiter());
       }
       checks = plan.checks().apply(splitter);
+      dead = source.deadLines();
     } catch (IOException | RuntimeException e) {
       close();
       if (e instanceof BadRecordException bad) {
@@ -74,7 +77,7 @@ public final class RowReader extends RecordReader implements RowInput {
     window.dropsFiller = !options.hasOutput();
     fieldCount = plan.names().size();
     padded = plan.padded();
-    regularFields = plan.width() == fieldCount ? fieldCount : -1;
+    regularFields = plan.width() == fieldCount || source.part() != null ? plan.width() : -1;
     // A schema stays with a file that is moved.
     folders =
         source.isBeingJudged() || fieldCount == 0
@@ -104,12 +107,17 @@ public final class RowReader extends RecordReader implements RowInput {
    */
   @Override
   public @Nullable TableRows nextTable() throws IOException {
-    if (!window.isUsedUp() || !readTable(tableRows.table, this::isReadAlike)) {
-      return null;
-    }
-    checks.skipTable();
-    tableRows.start(window.nextLine);
-    window.nextLine += tableRows.table.lines();
+    do {
+      if (!window.isUsedUp() || !readTable(tableRows.table, this::isReadAlike)) {
+        return null;
+      }
+      checks.skipTable();
+      if (dead != null) {
+        tableRows.table.leaveOut(dead, window.nextLine);
+      }
+      tableRows.start(window.nextLine);
+      window.nextLine += tableRows.table.lines();
+    } while (tableRows.table.rows() == 0);
     return tableRows;
   }
 
@@ -146,7 +154,7 @@ public final class RowReader extends RecordReader implements RowInput {
   }
 
   private boolean isData() {
-    if (!checks.isData()) {
+    if (!checks.isData() || (dead != null && dead.firstFrom(window.line) == window.line)) {
       return false;
     } else if (splitter.fields() != regularFields) {
       checkWidth();
@@ -322,7 +330,7 @@ public final class RowReader extends RecordReader implements RowInput {
             || !table.mayHaveQuotes();
     return table.delimiter() == dialect.delimiter()
         && table.columnCount() == plan.width()
-        && (plan.width() == fieldCount || isEmptyPastNames(table))
+        && (regularFields >= 0 || isEmptyPastNames(table))
         && !padded
         && options.getLineBreakSigns() == 0
         && nullWords.areNone()

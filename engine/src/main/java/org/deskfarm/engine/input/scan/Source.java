@@ -14,6 +14,8 @@ import java.util.function.BooleanSupplier;
 import org.deskfarm.engine.input.bytes.FileBytes;
 import org.deskfarm.engine.input.bytes.StoredBytes;
 import org.deskfarm.engine.input.parquet.ParquetLayout;
+import org.deskfarm.format.declared.DeadLines;
+import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.table.TableSource;
 import org.deskfarm.format.text.Head;
@@ -24,6 +26,7 @@ import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Split;
+import org.deskfarm.format.wire.TablePart;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.format.wire.Workload;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +66,10 @@ public final class Source {
     @Nullable Parquet open() throws IOException;
   }
 
+  private interface VectorOpener {
+    @Nullable DeadLines open() throws IOException;
+  }
+
   private interface Opener {
     Span open(RecordKind kind) throws IOException;
   }
@@ -86,6 +93,13 @@ public final class Source {
   private @Nullable Opener whole;
 
   private boolean beingJudged;
+
+  /** Set if the file is a part of a declared table. */
+  private @Nullable TablePart part;
+
+  private VectorOpener vector = () -> null;
+  private boolean showsSource;
+
   private @Nullable TextEdges edges;
 
   private Source(
@@ -109,7 +123,7 @@ public final class Source {
   public static List<Source> ofSplits(Workload workload) {
     Map<Long, Extent> extents = new HashMap<>();
     for (Extent extent : workload.getExtentsList()) {
-      extents.put(extent.getObject(), extent);
+      extents.put(ExtentFiles.idOf(extent), extent);
     }
     return ofSplits(workload.getTask().getMap().getSplitsList(), extents);
   }
@@ -130,6 +144,8 @@ public final class Source {
               stored::open,
               () -> parquet(split, extents));
       source.stored = split.hasVerdict() ? split.getVerdict() : null;
+      source.part = split.hasPart() ? split.getPart() : null;
+      source.vector = stored::deadLines;
       source.whole = stored.hasWholeFile(MOST_JUDGED_BYTES) ? _ -> stored.openWholeFile() : null;
       if (split.getVerdictOutdated() && stored.hasWholeFile(Judgements.MOST_RENEWED_BYTES)) {
         source.stored = FileVerdict.getDefaultInstance();
@@ -171,8 +187,13 @@ public final class Source {
             Span.ofWholeFile(
                 new BufferedInputStream(
                     bytes.asStream(), Math.clamp(bytes.size(), 1, Head.LOOKAHEAD)));
-    return new Source(file.getPath(), 0, bytes.size(), reading, opener, () -> parquet(bytes))
-        .judgedAs(manifest.getSummary().hasVerdict() ? manifest.getSummary().getVerdict() : null);
+    var source = new Source(file.getPath(), 0, bytes.size(), reading, opener, () -> parquet(bytes));
+    source.part = manifest.getTable().hasPart() ? manifest.getTable().getPart() : null;
+    if (manifest.hasDeadRows()) {
+      source.vector = () -> new DeadLines(manifest.getDeadRows().getFetched().toByteArray());
+    }
+    return source.judgedAs(
+        manifest.getSummary().hasVerdict() ? manifest.getSummary().getVerdict() : null);
   }
 
   public static Source ofBytes(String name, byte[] bytes) {
@@ -220,6 +241,26 @@ public final class Source {
 
   Span open(RecordKind kind) throws IOException {
     return opener.open(kind);
+  }
+
+  /** Null unless the file is a part of a declared table. */
+  public @Nullable TablePart part() {
+    return part;
+  }
+
+  /** Null unless it is a part that has dead rows. */
+  @Nullable DeadLines deadLines() throws IOException {
+    return vector.open();
+  }
+
+  /** Gives a part's hidden column a name. */
+  public Source showingSource() {
+    showsSource = true;
+    return this;
+  }
+
+  boolean showsSource() {
+    return showsSource;
   }
 
   /** The edges are shown all of the text that is read from this. */
@@ -270,7 +311,7 @@ public final class Source {
 
   /** Null unless the file is Parquet. */
   public @Nullable Parquet parquet() throws IOException {
-    return parquet.open();
+    return part != null ? null : parquet.open();
   }
 
   private static @Nullable Parquet parquet(FileBytes whole) throws IOException {

@@ -46,7 +46,7 @@ final class StoredDates {
   /** Null unless the column is stored so. {@code row} is one that is asked for as a date. */
   static @Nullable StoredDates of(RowReader reader, TableColumn stored, int row, int rows) {
     String layout = stored.layout();
-    if (layout == null) {
+    if (layout == null || stored.firstFilled() < 0) {
       return null;
     }
     Text sample =

@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.BulkInputStream;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.declared.DeadLines;
 import org.deskfarm.format.object.ChunkKeys;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.Enclosures;
@@ -83,6 +84,19 @@ final class StoredSplit {
     }
   }
 
+  /** Null if the file has no dead rows. */
+  @Nullable DeadLines deadLines() throws IOException {
+    if (!split.hasDeadRows()) {
+      return null;
+    }
+    Chunk vector = split.getDeadRows().getVector();
+    try (var files = new ExtentFiles()) {
+      return new DeadLines(section(files, vector, vector.getOnlySection()).readAll());
+    } catch (DamagedObjectException e) {
+      throw damaged(e);
+    }
+  }
+
   /** Whether its chunks are all of a file of no more than so many bytes. */
   boolean hasWholeFile(long mostBytes) {
     Chunk last = split.getChunks(split.getChunksCount() - 1);
@@ -125,7 +139,7 @@ final class StoredSplit {
 
   private SectionReader section(ExtentFiles files, Chunk chunk, int section) {
     long id = chunk.getObject().getId();
-    Extent extent = extents.get(id);
+    Extent extent = extents.get(ExtentFiles.idOf(chunk));
     if (extent == null) {
       throw new TaskException(Blame.NOBODY, "The task wasn't given object " + ObjectIds.name(id));
     }

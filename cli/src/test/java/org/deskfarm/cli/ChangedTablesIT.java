@@ -1,0 +1,299 @@
+package org.deskfarm.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Declared tables on a real cluster, each with a twin in plain DuckDB. */
+final class ChangedTablesIT extends OnOneFarm {
+  private static final int STATEMENTS = Integer.getInteger("statements", 22);
+  private static final int SEED = Integer.getInteger("seed", 0);
+
+  private SqlTwins twins;
+
+  @BeforeEach
+  void openTwins() throws SQLException {
+    twins = new SqlTwins(farm, folder);
+  }
+
+  @AfterEach
+  void closeTwins() throws SQLException {
+    twins.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, '', true", "2, CLUSTER BY policy, false"})
+  void changesMeanWhatTheyDoInDuckDb(int seed, String clustering, boolean breaksLines)
+      throws Exception {
+    String path = "/random" + seed;
+    var changes = new RandomChanges(SEED + seed, path, 20_000, breaksLines);
+    create(path, clustering);
+    assertThat(twins.change("INSERT INTO '" + path + "' " + changes.rows(0, 20_000), List.of()))
+        .isTrue();
+    var random = new Random(SEED + seed);
+    int made = 0;
+    for (int step = 0; step < STATEMENTS; step++) {
+      List<String> cut =
+          List.of(List.<String>of(), SqlTwins.SHUFFLED, SqlTwins.BROADCAST).get(random.nextInt(3));
+      String statement = changes.next();
+      made += twins.change(statement, cut) ? 1 : 0;
+      assertThatCode(() -> twins.assertSameRows(path, cut))
+          .as(statement)
+          .doesNotThrowAnyException();
+      if (step % 5 == 4) {
+        twins.ok(List.of("table", "compact", path, "--share=" + (1 + random.nextInt(45)) + "%"));
+        twins.assertSameRows(path, cut);
+      }
+    }
+    assertThat(made).isGreaterThan(STATEMENTS / 2);
+    twins.plain.requireAnswer("FROM '" + path + "'", fetched(path), false);
+    twins.ok(List.of("table", "compact", path, "--share=100%"));
+    twins.assertSameRows(path, List.of());
+  }
+
+  @Test
+  void everyReaderSeesJustTheRowsThatLive() throws Exception {
+    var changes = new RandomChanges(3, "/read", 9_000, true);
+    create("/read", "");
+    // Its first part has several chunks.
+    both("INSERT INTO '/read' " + changes.rows(0, 280_000), "--one-task=1GB");
+    both(
+        "DELETE FROM '/read' WHERE id > 4000 AND id % 37 > 0 AND id NOT BETWEEN 270000 AND 274000");
+    both("UPDATE '/read' SET paid = paid + 1, note = 'changed' WHERE id % 5 = 0");
+    String all = "FROM '/read'";
+    String some = "SELECT id, paid, \"the day\", policy FROM '/read'";
+
+    twins.assertEqual(all, false, List.of());
+    twins.assertEqual(all, false, List.of("--maps=7"));
+    twins.assertEqual(
+        "SELECT count(*), sum(b.paid) FROM '/read' a JOIN '/read' b USING (id)",
+        false,
+        SqlTwins.BROADCAST);
+    twins.plain.requireAnswer(all, fetched("/read"), false);
+    twins.plain.requireAnswer(
+        some.replace("id, paid, \"the day\", policy", "count(*)"),
+        "count\n" + farm.ok("describe", "/read", "--json").number("rows") + "\n",
+        false);
+    assertThat(farm.ok("head", "/read", "-n", "100000").out())
+        .hasSameSizeAs(fetched("/read").replace(",\"\",", ",,"));
+    farm.ok("get", "--table", "/read", "read.parquet");
+    twins.plain.requireAnswer(
+        "FROM '" + folder.resolve("read.parquet") + "'", twins.sql(all), false);
+
+    farm.ok(
+        "stream",
+        "--input=/read",
+        "--output=/by-script",
+        "--mapper=cat",
+        "--reducers=0",
+        "--csv-columns=id,paid,the day,policy");
+    twins.plain.requireAnswer(
+        some, "header,,,\n" + farm.ok("cat", "/by-script").out().replace("\t", ""), false);
+    Path jar =
+        jar(
+            "Copy",
+            """
+            public class Copy extends CsvJob {
+              static final Column ID = Column.named("id");
+              static final Column PAID = Column.named("paid");
+              static final Column DAY = Column.named("the day");
+              static final Column POLICY = Column.named("policy");
+              final TextField line = groupBy().textField();
+
+              public void map(Row row, Emitter out) {
+                out.set(line, row.getLong(ID) + "," + (row.isEmpty(PAID) ? "" : row.getDecimal(PAID)) + ","
+                    + (row.isEmpty(DAY) ? "" : java.time.LocalDate.ofEpochDay(row.getEpochDay(DAY))) + "," + row.getString(POLICY)).emit();
+              }
+
+              public void reduce(Group group, Output out) {
+                while (group.next()) {
+                  out.append(group.get(line)).endLine();
+                }
+              }
+            }
+            """);
+    farm.ok(
+        "run", "--jar", jar, "--class=Copy", "--input=/read", "--output=/by-java", "--reducers=1");
+    twins.plain.requireAnswer(some, "header,,,\n" + farm.ok("cat", "/by-java").out(), false);
+
+    for (String bytes :
+        List.of(
+            "cat /read",
+            "get /read copy",
+            "get --merge /read copy",
+            "get / copy",
+            "stream --input=/read --output=/lines --mapper=cat")) {
+      assertThat(farm.refused((Object[]) bytes.split(" "))).contains("is a table, which has rows");
+    }
+  }
+
+  @Test
+  void aStatementThatFailsChangesNothingAndSaysWhy() throws Exception {
+    twins.put("raw", "SELECT i AS id FROM range(10) t(i)");
+    both("CREATE TABLE '/firm' (id BIGINT NOT NULL, name VARCHAR)");
+    both("INSERT INTO '/firm' SELECT i, 'n' || i FROM range(5000) t(i)");
+    Map<String, String> reasons = new LinkedHashMap<>();
+    reasons.put(
+        "INSERT INTO '/firm' SELECT nullif(i, 4000), '' FROM range(5000) t(i)", "id is NOT NULL");
+    reasons.put("UPDATE '/firm' SET id = name WHERE id > 4990", "Could not convert");
+    reasons.put(
+        "UPDATE '/firm' t SET name = s.i FROM range(4) s(i) WHERE t.id = s.i // 2", "twice");
+    reasons.put("INSERT INTO '/firm' VALUES (1)", "1 values for 2 columns");
+    reasons.put("UPDATE '/firm' SET nme = 'x'", "has no column nme");
+    reasons.put("UPDATE '/firm' SET name = COLUMNS(*)", "COLUMNS()");
+    reasons.put("DELETE FROM '/firm' WHERE COLUMNS(*) IS NOT NULL", "Name them");
+    reasons.put("DELETE FROM '/firm' t WHERE t::VARCHAR LIKE '%NULL%'", "Name them");
+    reasons.put("DELETE FROM '/firm' RETURNING *", "RETURNING");
+    reasons.put("DELETE FROM '/firm' WHERE id = 1; DELETE FROM '/firm'", "one statement at a time");
+    reasons.put("DELETE FROM '/firm' WHERE", "syntax error");
+    reasons.put("INSERT INTO '/firm' VALUES (1, '') ON CONFLICT DO NOTHING", "ON CONFLICT");
+    reasons.put("DELETE FROM firm", "path in the store");
+    reasons.put("DELETE FROM '/raw'", "CREATE TABLE '/raw-table' AS SELECT * FROM '/raw'");
+    reasons.put("DELETE FROM '/fir*'", "CREATE TABLE");
+    reasons.put("DROP TABLE '/raw'", "is no declared table");
+    reasons.put("CREATE TABLE '/firm' (a INTEGER)", "exists already");
+    reasons.put("CREATE OR REPLACE TABLE '/raw' AS SELECT 1", "only replaces a table");
+    reasons.put("CREATE TABLE '/firm/inner' (a INTEGER)", "nothing inside it");
+    reasons.put("CREATE TABLE '/new' (a INTEGER PRIMARY KEY)", "PRIMARY KEY");
+    reasons.put("CREATE TABLE '/new' (a INTEGER DEFAULT 1)", "DEFAULT 1");
+    reasons.put("CREATE TABLE '/new' (a INTEGER) CLUSTER BY b", "has no column b");
+    reasons.put("CREATE TABLE '/new' (a INTEGER[], _row BIGINT)", "can't hold");
+    reasons.put("FROM '/firm/*.csv'", "nothing inside it");
+
+    reasons.forEach(
+        (statement, reason) -> assertThat(twins.refused(statement)).as(statement).contains(reason));
+    assertThat(twins.refused("SELECT 1", "--output=/firm", "--replace")).contains("is a table");
+    Path more = write("more/more.csv", "id,name\n1,x\n");
+    for (String command :
+        List.of(
+            "put %s /firm/",
+            "put more /firm --replace",
+            "rm /firm/*",
+            "mv /raw /firm/",
+            "trash restore /firm/_replaced")) {
+      assertThat(farm.refused((Object[]) command.formatted(more).split(" ")))
+          .as(command)
+          .contains("/firm is a table");
+    }
+    twins.assertSameRows("/firm", List.of());
+  }
+
+  @Test
+  void aTableIsMadeOfAQueryReplacedAndDropped() throws Exception {
+    twins.put(
+        "days",
+        "SELECT i AS id, DATE '2024-01-01' + (i // 1000)::INTEGER AS day FROM range(30000) t(i)");
+    both("CREATE TABLE '/made' AS SELECT *, id * 2 AS twice FROM '/days' WHERE id < 10000");
+    both("INSERT INTO '/made' SELECT *, 0 FROM '/days' WHERE id >= 10000");
+    both("CREATE TABLE IF NOT EXISTS '/made' (a INTEGER)");
+    both("CREATE OR REPLACE TABLE '/copy' (key) AS FROM '/made'");
+    assertThat(twins.sql("DELETE FROM '/copy' WHERE key < $most", "-Dmost=10")).isEqualTo("10\n");
+    twins.plain.run("DELETE FROM '/copy' WHERE key < 10");
+    both(
+        "CREATE OR REPLACE TABLE '/copy' AS SELECT day, sum(key) AS total FROM '/copy' GROUP BY"
+            + " ALL");
+    twins.assertEqual("FROM '/copy'", false, List.of());
+    assertThat(farm.ok("ls", "/copy").out()).startsWith("table").hasLineCount(1);
+
+    twins.sql("FROM '/days' ORDER BY day", "--output=/sorted", "--one-task=100kB");
+    for (String table : List.of("/made", "/sorted")) {
+      farm.ok(
+          "sql",
+          "SELECT count(*) FROM '" + table + "' WHERE day = '2024-01-03'",
+          "--report=skip.json");
+      JsonObject report =
+          JsonParser.parseString(Files.readString(folder.resolve("skip.json"))).getAsJsonObject();
+      assertThat(report.get("scanned_bytes").getAsLong())
+          .isLessThan(report.get("input_bytes").getAsLong() / 2);
+    }
+
+    both("TRUNCATE '/copy'");
+    assertThat(fetched("/copy")).isEqualTo("day,total\n");
+    twins.sql("DROP TABLE '/made'");
+    twins.sql("DROP TABLE IF EXISTS '/made'");
+    assertThat(twins.refused("FROM '/made'")).contains("does not exist");
+    farm.ok("trash", "restore", "/made");
+    both("UPDATE '/made' SET twice = -1 WHERE id % 2 = 0");
+    twins.assertSameRows("/made", List.of());
+  }
+
+  @Test
+  void aViewIsItsQueryOnTheTablesAsTheyAreNow() throws Exception {
+    both("CREATE TABLE '/book/all' AS SELECT i AS id, i % 3 = 0 AS shut FROM range(100) t(i)");
+    both("CREATE VIEW '/book/open' AS SELECT id, [id] AS listed FROM '/book/all' WHERE NOT shut");
+    both(
+        "CREATE VIEW '/book/odd' (key) AS WITH odd AS (FROM '/book/open' WHERE id % 2 = 1) FROM"
+            + " odd;");
+    both("DELETE FROM '/book/all' WHERE id IN (SELECT key + 1 FROM '/book/odd' WHERE key < 50)");
+    twins.assertEqual(
+        "WITH odd AS (SELECT 1 AS one) FROM '/book/odd', odd, '/book/open' o WHERE o.id = key ORDER"
+            + " BY key",
+        true,
+        List.of());
+    assertThat(twins.sql("PIVOT (SELECT id FROM '/book/open') ON id < 3 USING count(*)"))
+        .isEqualTo("false,true\n56,1\n");
+    both("CREATE OR REPLACE VIEW '/book/open' AS SELECT id FROM '/book/all' WHERE shut");
+    twins.assertEqual("FROM '/book/odd'", false, List.of());
+
+    assertThat(twins.refused("CREATE OR REPLACE VIEW '/book/open' AS FROM '/book/odd'"))
+        .contains("would read itself");
+    assertThat(twins.refused("CREATE OR REPLACE VIEW '/book/all' AS SELECT 1"))
+        .contains("is no view");
+    assertThat(twins.refused("DELETE FROM '/book/open'")).contains("is a view");
+    assertThat(twins.refused("FROM '/book'")).contains("is a view");
+    assertThat(farm.refused("cat", "--table", "/book/open")).contains("is a view");
+    assertThat(
+            farm.refused(
+                "stream",
+                "--input=/book/open",
+                "--output=/of-view",
+                "--mapper=cat",
+                "--csv-columns=id"))
+        .contains("is a view");
+    twins.sql("DROP VIEW '/book/open'");
+    assertThat(twins.refused("FROM '/book/odd'")).contains("/book/open does not exist");
+  }
+
+  @Test
+  void aTokenMakesAChangeOnlyOnce() throws Exception {
+    both("CREATE TABLE '/once' (n INTEGER)");
+    for (int night = 0; night < 2; night++) {
+      assertThat(twins.sql("INSERT INTO '/once' VALUES (1)", "--token=first")).isEqualTo("1\n");
+      twins.sql("INSERT INTO '/once' VALUES (10)");
+    }
+    assertThat(twins.refused("DELETE FROM '/once'", "--token=first")).contains("another statement");
+    assertThat(twins.sql("SELECT sum(n) AS n FROM '/once'")).isEqualTo("n\n21\n");
+  }
+
+  private void create(String path, String clustering) throws SQLException {
+    String create = "CREATE TABLE '%s' (%s) ".formatted(path, RandomChanges.COLUMNS);
+    twins.plain.run(create);
+    twins.sql(create + clustering);
+  }
+
+  private void both(String statement, String... options) throws SQLException {
+    twins.plain.run(statement);
+    twins.sql(statement, options);
+  }
+
+  private String fetched(String path) throws IOException {
+    Path file = Files.createTempDirectory(folder, "fetched").resolve("table.csv");
+    twins.ok(List.of("get", "--table", path, file.toString()));
+    return Files.readString(file);
+  }
+}

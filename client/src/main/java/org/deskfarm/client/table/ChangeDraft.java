@@ -1,0 +1,182 @@
+package org.deskfarm.client.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.deskfarm.client.Jobs;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.Digests;
+import org.deskfarm.format.declared.ChangeColumns;
+import org.deskfarm.format.schema.ChunkRuns;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TableChange;
+import org.deskfarm.format.wire.TypedColumn;
+import org.deskfarm.query.SqlTypes;
+import org.deskfarm.sql.change.ChangeQuery;
+import org.deskfarm.sql.change.ChangedTable;
+import org.deskfarm.sql.change.Definitions;
+import org.deskfarm.sql.change.Insertion;
+import org.deskfarm.sql.change.RowChanges;
+import org.deskfarm.sql.change.StatementReader;
+import org.deskfarm.sql.change.TableStatement;
+import org.deskfarm.sql.plan.QueryPlanner;
+import org.deskfarm.sql.plan.RefusedStatementException;
+
+/** One try at planning a change to a declared table. It sees each table once. */
+final class ChangeDraft {
+  private final Queries queries;
+  private final QueryPlanner planner;
+  private final QueryDrafter drafter;
+  private final Queries.Statement statement;
+  private final SubmitJob job;
+  private final Jobs.Watcher watcher;
+  private final Map<String, QueryPlan> sources = new HashMap<>();
+
+  ChangeDraft(
+      Queries queries,
+      QueryPlanner planner,
+      Queries.Statement statement,
+      SubmitJob job,
+      Jobs.Watcher watcher) {
+    this.queries = queries;
+    this.planner = planner;
+    this.statement = statement;
+    this.job = job;
+    this.watcher = watcher;
+    drafter = queries.drafter(planner, job, watcher);
+  }
+
+  SubmitJob create(TableStatement.Create create) throws IOException, InterruptedException {
+    String rows = Definitions.firstRows(create);
+    var table = new ChangedTable(create.path(), Definitions.of(create, source(rows)));
+    return submit(table, Insertion.of(rows), Optional.empty(), TableChange.newBuilder())
+        .setReplace(create.replaces())
+        .build();
+  }
+
+  /** Its table has no rows, and only its columns' names count. */
+  SubmitJob create(TableStatement.CreateView view) throws IOException, InterruptedException {
+    if (view.query().length() > Queries.MOST_RECORDED_CHARACTERS) {
+      throw new RefusedStatementException(
+          "A view's query may have " + Queries.MOST_RECORDED_CHARACTERS + " characters.");
+    }
+    var _ = planner.paths(view.query());
+    SubmitJob reading = plan(view.query(), Map.of());
+    if (reading.containsRead(view.path())) {
+      throw new RefusedStatementException("The view " + view.path() + " would read itself.");
+    }
+    var table =
+        new ChangedTable(view.path(), Definitions.of(view, reading.getProgram().getQuery()));
+    String none =
+        "SELECT %s WHERE false"
+            .formatted(
+                String.join(
+                    ", ", Collections.nCopies(table.definition().getColumnsCount(), "NULL")));
+    return submit(table, Insertion.of(none), Optional.empty(), TableChange.newBuilder())
+        .setReplace(view.replaces())
+        .build();
+  }
+
+  StoredTable open(String path) throws IOException, InterruptedException {
+    return StoredTable.of(path, drafter.filesOf(path));
+  }
+
+  /**
+   * @param change with whatever else the commit is to do
+   * @param read the only parts that have rows which it may change
+   */
+  SubmitJob change(
+      StoredTable stored, RowChanges rows, TableChange.Builder change, Predicate<NamedFile> read)
+      throws IOException, InterruptedException {
+    ChangedTable table = stored.spelled();
+    drafter.showHidden(stored.path(), table.nameWithHidden(), read);
+    Optional<String> vectors = stored.vectorsPath().filter(_ -> rows.kills());
+    try {
+      if (vectors.isPresent()) {
+        var _ = drafter.filesOf(vectors.get());
+      }
+    } catch (Refused refused) {
+      throw refused.reason() == Refusal.Reason.NOT_FOUND ? Tables.changed(stored.path()) : refused;
+    }
+    BitSet retired = ChunkRuns.unpack(change.getRetiredList());
+    retired.or(stored.goneWithVectors());
+    change
+        .setBaseCommit(stored.head().getCommit())
+        .clearRetired()
+        .addAllRetired(ChunkRuns.runs(retired));
+    return submit(table, rows, vectors, change).build();
+  }
+
+  private SubmitJob.Builder submit(
+      ChangedTable table, RowChanges rows, Optional<String> vectors, TableChange.Builder change)
+      throws IOException, InterruptedException {
+    String select = ChangeQuery.of(table, rows, vectors, query -> source(query).getNamesList());
+    SubmitJob.Builder submit;
+    try {
+      submit = plan(select, statement.parameters()).toBuilder().setOutput(table.path());
+    } catch (RefusedStatementException e) {
+      throw String.valueOf(e.getMessage()).contains("the column " + ChangedTable.WHOLE_ROW)
+          ? new RefusedStatementException(
+              "A statement can't use all the columns of the table that it changes at once, as with"
+                  + " COLUMNS(*). Name them.")
+          : e;
+    }
+    drafter.requireOptionsUsed();
+    QueryPlan.Builder plan = submit.getProgramBuilder().getQueryBuilder();
+    plan.setChange(change.setDefinition(table.definition()).setKills(rows.kills()))
+        .setStatement(TaskException.shortened(statement.text(), Queries.MOST_RECORDED_CHARACTERS))
+        .setStatementDigest(
+            ByteString.copyFrom(Digests.sha256().digest(statement.text().getBytes(UTF_8))));
+    requireTypes(table, plan.build());
+    return submit;
+  }
+
+  /** The tasks spell whatever they are given, and readers trust the declared types. */
+  private static void requireTypes(ChangedTable table, QueryPlan plan) {
+    List<TypedColumn> columns = table.definition().getColumnsList();
+    if (plan.getResultsCount() != ChangeColumns.of(plan.getChange()).count(plan.getChange())
+        || IntStream.range(0, columns.size())
+            .anyMatch(
+                place ->
+                    !plan.getResults(place).getType().equals(SqlTypes.of(columns.get(place))))) {
+      throw new RefusedStatementException(
+          "The statement's values don't fit the columns of " + table.path() + ".");
+    }
+  }
+
+  private QueryPlan source(String query) throws IOException, InterruptedException {
+    QueryPlan plan = sources.get(query);
+    if (plan == null) {
+      plan =
+          plan(query, StatementReader.usedIn(query, statement.parameters()))
+              .getProgram()
+              .getQuery();
+      sources.put(query, plan);
+    }
+    return plan;
+  }
+
+  private SubmitJob plan(String select, Map<String, PlanExpression> parameters)
+      throws IOException, InterruptedException {
+    return queries.plan(
+        drafter,
+        planner,
+        new Queries.Statement(select, parameters, statement.limits()),
+        job,
+        watcher);
+  }
+}

@@ -1,0 +1,56 @@
+package org.deskfarm.core.jobs.leader;
+
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.state.FileList;
+import org.deskfarm.core.store.state.JobStorage;
+import org.deskfarm.format.declared.ChangeColumns;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.SubmitJobOrBuilder;
+import org.deskfarm.format.wire.TableWrite;
+
+/** What {@link Admission} asks of a job that reads or changes a declared table. */
+final class TableChanges {
+  private TableChanges() {}
+
+  static TableWrite writeOf(SubmitJobOrBuilder job) {
+    QueryPlan plan = job.getProgram().getQuery();
+    if (!plan.hasChange()) {
+      return TableWrite.NO_TABLE;
+    }
+    return plan.getChange().getBaseCommit() == 0
+        ? TableWrite.MAKES_TABLE
+        : TableWrite.CHANGES_TABLE;
+  }
+
+  /** For one whose output has been planned, and is tidy. */
+  static void check(SubmitJob query, JobStorage storage) {
+    QueryPlan plan = query.getProgram().getQuery();
+    if (!plan.hasChange()) {
+      return;
+    } else if (query.getOutput().isEmpty()
+        || query.getShippedCount() > 0
+        || plan.getResultsCount() != ChangeColumns.of(plan.getChange()).count(plan.getChange())) {
+      throw new Refused(Refusal.Reason.INVALID, "the plan is not that of a change to a table");
+    }
+    storage.tables().check(query.getOutput(), plan.getChange());
+  }
+
+  /** A table's files also hold rows that have died, which only a reader of rows leaves out. */
+  static void checkReadsRows(SubmitJob job, FileList input) {
+    if (!job.getProgram().hasQuery() && job.getProgram().getRecords() != RecordKind.CSV_ROWS) {
+      input
+          .anyTable()
+          .ifPresent(
+              table -> {
+                throw new Refused(
+                    Refusal.Reason.INVALID,
+                    table
+                        + " is a table, which has rows and no lines; read it with --csv-columns, or"
+                        + " with a Java CsvJob");
+              });
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package org.deskfarm.core.jobs.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.core.store.state.JobStorage;
+import org.deskfarm.core.store.state.TableCommits;
+import org.deskfarm.format.declared.ChangeColumns;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.FileSummary;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.PartVectors;
+import org.deskfarm.format.wire.TableChange;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.TypedColumn;
+import org.deskfarm.format.wire.Winner;
+import org.deskfarm.format.wire.WrittenFile;
+import org.jspecify.annotations.Nullable;
+
+/** What the last stage of a query has written, if the query changes a declared table. */
+final class ChangeOutput {
+  private final LoggedJob stage;
+  private final TableChange change;
+  private final TableCommits tables;
+
+  private ChangeOutput(LoggedJob stage, TableCommits tables) {
+    this.stage = stage;
+    this.tables = tables;
+    change = stage.spec.getProgram().getStage().getChange();
+  }
+
+  /** Null for any other job. */
+  static @Nullable ChangeOutput of(LoggedJob job, JobStorage storage) {
+    return job.spec.getProgram().getStage().hasChange()
+        ? new ChangeOutput(job, storage.tables())
+        : null;
+  }
+
+  static long changedRows(LoggedJob stage) {
+    return stage.spec.getProgram().getStage().getChange().hasCompactedTo()
+        ? 0
+        : stage.winners.parts().stream().mapToLong(part -> part.getOutput().getChangedRows()).sum();
+  }
+
+  /** Why it can't commit, or null. Its reservation keeps out all but a move or a removal. */
+  @Nullable String flaw() {
+    String table = stage.spec.getOutput();
+    if (!tables.stands(table, change)) {
+      return table + " was moved or removed while the statement ran";
+    }
+    boolean described =
+        stage.winners.parts().stream()
+            .map(Winner::getOutput)
+            .allMatch(ChangeOutput::describesItsChunks);
+    return described ? null : "a task's files don't account for its chunks";
+  }
+
+  private static boolean describesItsChunks(TaskOutput output) {
+    for (WrittenFile file : output.getWrittenList()) {
+      PartVectors vectors = file.getTable().getVectors();
+      if (file.getTable().hasPart()
+          ? file.getChunks() < 1
+          : !file.getTable().hasVectors()
+              || file.getChunks() != 1
+              || vectors.getDeadCount() != vectors.getPartsCount()
+              || vectors.getDigestsCount() != vectors.getPartsCount()) {
+        return false;
+      }
+    }
+    return output.getWrittenList().stream().mapToLong(WrittenFile::getChunks).sum()
+        == output.getChunksCount();
+  }
+
+  /** If no row has died, the table's vectors stay as they are. */
+  List<NamedFile> files() {
+    Manifest empty = withoutRows(change.getDefinition().getColumnsList());
+    Manifest noVectors = withoutRows(ChangeColumns.OF_VECTORS);
+    boolean killed =
+        stage.winners.parts().stream().anyMatch(part -> part.getOutput().getKilledRows() > 0);
+    List<Manifest> written = new ArrayList<>();
+    for (Winner winner : stage.winners.parts()) {
+      int next = 0;
+      for (WrittenFile file : winner.getOutput().getWrittenList()) {
+        List<Chunk> chunks =
+            winner.getOutput().getChunksList().subList(next, next + file.getChunks());
+        next += chunks.size();
+        if (killed || file.getTable().hasPart()) {
+          written.add(
+              (file.getTable().hasPart() ? empty : noVectors)
+                  .toBuilder()
+                      .addAllChunks(chunks)
+                      .setSize(chunks.stream().mapToLong(Chunk::getLength).sum())
+                      .setSummary(file.getSummary())
+                      .setTable(file.getTable())
+                      .build());
+        }
+      }
+    }
+    return tables.files(stage.spec.getOutput(), change, StageIds.shown(stage.id()), written, empty);
+  }
+
+  private Manifest withoutRows(List<TypedColumn> columns) {
+    return StageOutputs.declare(Manifest.newBuilder().setKey(stage.spec.getKey()), columns)
+        .setSummary(FileSummary.getDefaultInstance())
+        .build();
+  }
+}

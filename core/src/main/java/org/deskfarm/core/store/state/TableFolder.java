@@ -1,0 +1,115 @@
+package org.deskfarm.core.store.state;
+
+import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.declared.TableNames;
+import org.deskfarm.format.wire.PartRun;
+import org.deskfarm.format.wire.TableFile;
+import org.deskfarm.format.wire.TableHead;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A folder that is a declared table. Its newest head says which files it has, so any others that a
+ * recovery has brought back beside them do no harm.
+ */
+record TableFolder(Inode node, String headName) {
+  /** Null unless it is one. */
+  static @Nullable TableFolder of(@Nullable Inode folder) {
+    Map.Entry<String, Inode> last =
+        folder == null ? null : folder.children().lowerEntry(TableNames.HEAD + Character.MAX_VALUE);
+    return folder != null
+            && last != null
+            && !last.getValue().isFolder()
+            && last.getValue().packed().inTable() == TableFile.KindCase.HEAD
+        ? new TableFolder(folder, last.getKey())
+        : null;
+  }
+
+  static boolean is(@Nullable Inode folder) {
+    return of(folder) != null;
+  }
+
+  static Refused unnameable(String table) {
+    return new Refused(
+        INVALID,
+        table
+            + " is a table, and nothing inside it can be named; read it whole, and change it with"
+            + " `deskfarm sql`");
+  }
+
+  /** Refuses a view, and the parts of a table that lacks some of its files. */
+  static void requireRows(FileList files) {
+    String table = "";
+    for (int run = 0; run < files.runs(); run++) {
+      for (int file = files.start(run); file < files.start(run + 1); file++) {
+        TableFile.KindCase kind = files.manifest(file).inTable();
+        if (kind == TableFile.KindCase.HEAD) {
+          table = files.folder(run);
+          if (!files
+              .manifest(file)
+              .head()
+              .getTable()
+              .getHead()
+              .getDefinition()
+              .getView()
+              .isEmpty()) {
+            throw new Refused(INVALID, TableNames.whyUnread(table));
+          }
+        } else if (kind == TableFile.KindCase.PART && !table.equals(files.folder(run))) {
+          throw new Refused(INVALID, TableNames.whyOrphaned(files.path(file)));
+        }
+      }
+    }
+  }
+
+  TableHead head() {
+    return node.child(headName).packed().head().getTable().getHead();
+  }
+
+  /** The names in the folder that this version has, in their order. */
+  List<String> members() {
+    TableHead head = head();
+    List<String> names = new ArrayList<>();
+    if (head.getVectorFiles() > 0) {
+      names.add(TableNames.vectors(head.getVectorsCommit()));
+    }
+    head.getLoadCommitsList().stream().map(TableNames::loads).sorted().forEachOrdered(names::add);
+    names.add(headName);
+    for (PartRun run : head.getPartsList()) {
+      for (int part = run.getFirst(); part < run.getFirst() + run.getCount(); part++) {
+        names.add(TableNames.part(part, run.getCommit()));
+      }
+    }
+    return names;
+  }
+
+  /** Those, with what has each; or null if any is missing. */
+  @Nullable Map<String, Inode> whole() {
+    Map<String, Inode> found = new LinkedHashMap<>();
+    Iterator<Map.Entry<String, Inode>> children = node.children().entrySet().iterator();
+    for (String name : members()) {
+      while (!found.containsKey(name)) {
+        if (!children.hasNext()) {
+          return null;
+        }
+        Map.Entry<String, Inode> child = children.next();
+        if (child.getKey().equals(name)) {
+          found.put(name, child.getValue());
+        }
+      }
+    }
+    return vectorFiles().size() == head().getVectorFiles() ? found : null;
+  }
+
+  Collection<Inode> vectorFiles() {
+    Inode folder = node.find(TableNames.vectors(head().getVectorsCommit()));
+    return folder == null ? List.of() : folder.children().values();
+  }
+}

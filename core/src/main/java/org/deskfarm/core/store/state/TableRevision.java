@@ -1,0 +1,133 @@
+package org.deskfarm.core.store.state;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.deskfarm.format.declared.TableNames;
+import org.deskfarm.format.schema.ChunkRuns;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.PartRun;
+import org.deskfarm.format.wire.TableChange;
+import org.deskfarm.format.wire.TableFile;
+import org.deskfarm.format.wire.TableHead;
+import org.jspecify.annotations.Nullable;
+
+/** The files that a change gives to a table: what its tasks wrote, and a head that names all. */
+final class TableRevision {
+  private static final int FORMAT = 1;
+  private static final long JOBS_TOLD_APART = 1_000_000;
+
+  private final TableChange change;
+  private final TableHead.Builder head;
+  private final List<NamedFile> files = new ArrayList<>();
+
+  private TableRevision(TableHead base, TableChange change, long job) {
+    this.change = change;
+    head =
+        base.toBuilder()
+            .setFormat(FORMAT)
+            .setDefinition(change.getDefinition())
+            .setCommit(
+                (base.getCommit() / JOBS_TOLD_APART + 1) * JOBS_TOLD_APART + job % JOBS_TOLD_APART)
+            .clearParts();
+    if (change.hasCompactedTo()) {
+      head.setCompactedTo(change.getCompactedTo());
+    }
+  }
+
+  /** See {@link TableCommits#files}. */
+  static List<NamedFile> files(
+      @Nullable TableFolder base,
+      TableChange change,
+      long job,
+      List<Manifest> written,
+      Manifest empty) {
+    var revision =
+        new TableRevision(base == null ? TableHead.getDefaultInstance() : base.head(), change, job);
+    List<Manifest> vectors = written.stream().filter(file -> file.getTable().hasVectors()).toList();
+    if (base != null) {
+      revision.keepParts(base, vectors);
+    }
+    written.stream().filter(file -> file.getTable().hasPart()).forEach(revision::addPart);
+    if (change.hasLoads()) {
+      revision.head.addLoadCommits(revision.head.getCommit());
+      var loads = TableFile.newBuilder().setLoads(change.getLoads());
+      revision.add(
+          TableNames.loads(revision.head.getCommit()),
+          Manifest.newBuilder().setKey(empty.getKey()).setTable(loads));
+    }
+    revision.add(
+        TableNames.head(revision.head.getCommit()),
+        empty.toBuilder().setTable(TableFile.newBuilder().setHead(revision.head)));
+    return revision.files;
+  }
+
+  /** A part leaves once all its rows are dead, and the vectors once no part that stays has one. */
+  private void keepParts(TableFolder base, List<Manifest> vectors) {
+    var dead = new Int2IntOpenHashMap();
+    (vectors.isEmpty()
+            ? base.vectorFiles().stream().map(file -> file.packed().head().getTable())
+            : vectors.stream().map(Manifest::getTable))
+        .map(TableFile::getVectors)
+        .forEach(
+            some -> {
+              for (int place = 0; place < some.getPartsCount(); place++) {
+                dead.put(some.getParts(place), some.getDead(place));
+              }
+            });
+    BitSet retired = ChunkRuns.unpack(change.getRetiredList());
+    boolean anyDead = false;
+    for (PartRun run : base.head().getPartsList()) {
+      for (int part = run.getFirst(); part < run.getFirst() + run.getCount(); part++) {
+        if (!retired.get(part) && (dead.get(part) == 0 || dead.get(part) < rows(base, part, run))) {
+          list(part, run.getCommit());
+          anyDead |= dead.get(part) > 0;
+        }
+      }
+    }
+    if (!anyDead) {
+      head.clearVectorsCommit().clearVectorFiles();
+    } else if (!vectors.isEmpty()) {
+      head.setVectorsCommit(head.getCommit()).setVectorFiles(vectors.size());
+      String folder = TableNames.vectors(head.getCommit()) + "/";
+      for (int file = 0; file < vectors.size(); file++) {
+        add(folder + TableNames.vectorFile(file), vectors.get(file).toBuilder());
+      }
+    }
+  }
+
+  private static long rows(TableFolder table, int part, PartRun run) {
+    return table
+        .node()
+        .child(TableNames.part(part, run.getCommit()))
+        .packed()
+        .head()
+        .getSummary()
+        .getRows();
+  }
+
+  private void addPart(Manifest written) {
+    int number = head.getNextPart();
+    head.setNextPart(number + 1);
+    list(number, head.getCommit());
+    Manifest.Builder part = written.toBuilder();
+    part.getTableBuilder().getPartBuilder().setNumber(number);
+    add(TableNames.part(number, head.getCommit()), part);
+  }
+
+  private void list(int part, long commit) {
+    PartRun.Builder last =
+        head.getPartsCount() == 0 ? null : head.getPartsBuilder(head.getPartsCount() - 1);
+    if (last != null && last.getCommit() == commit && last.getFirst() + last.getCount() == part) {
+      last.setCount(last.getCount() + 1);
+    } else {
+      head.addPartsBuilder().setCommit(commit).setFirst(part).setCount(1);
+    }
+  }
+
+  private void add(String name, Manifest.Builder manifest) {
+    files.add(NamedFile.newBuilder().setPath(name).setManifest(manifest).build());
+  }
+}

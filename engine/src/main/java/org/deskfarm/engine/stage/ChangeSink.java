@@ -1,0 +1,171 @@
+package org.deskfarm.engine.stage;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.BitSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.declared.ChangeColumns;
+import org.deskfarm.format.declared.DeadLines;
+import org.deskfarm.format.schema.ChunkRuns;
+import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.TableChange;
+import org.deskfarm.format.wire.TaskFailure;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.Workload;
+import org.deskfarm.sql.block.BlockColumn;
+import org.deskfarm.sql.block.RowBlock;
+import org.jspecify.annotations.Nullable;
+
+/** A task's share of a change to a declared table: parts of the rows that are born, and vectors. */
+final class ChangeSink implements BlockSink {
+  private static final long PART_BYTES = 256_000_000;
+
+  private final Workload workload;
+  private final TableChange change;
+  private final ChangeColumns places;
+  private final BitSet retired;
+  private final RowBlock born;
+  private final TaskOutput.Builder output = TaskOutput.newBuilder();
+  private @Nullable RangedPart part;
+  private LongSummaryStatistics hashes = new LongSummaryStatistics();
+  private VectorChunk vectors = new VectorChunk();
+
+  /**
+   * Takes the blocks of {@link RangedPart#feeding}, with the table's columns and source as text.
+   */
+  ChangeSink(Workload workload, List<SqlColumn> fed) {
+    this.workload = workload;
+    change = workload.getTask().getProgram().getStage().getChange();
+    places = ChangeColumns.of(change);
+    retired = ChunkRuns.unpack(change.getRetiredList());
+    born = RowBlock.of(fed);
+  }
+
+  @Override
+  public void add(int map, RowBlock block) throws IOException {
+    long[] isBorn = change.getKills() ? block.columns().get(places.part()).nulls : null;
+    int[] news =
+        isBorn == null
+            ? new int[0]
+            : IntStream.range(0, block.rows()).filter(row -> isBorn[row] == 0).toArray();
+    if (isBorn == null || news.length == 0) {
+      addBorn(block);
+      return;
+    } else if (news.length < block.rows()) {
+      born.clear();
+      born.append(
+          block, IntStream.range(0, block.rows()).filter(row -> isBorn[row] != 0).toArray());
+      addBorn(born);
+    }
+    for (int row : news) {
+      addVector(block.columns(), row);
+    }
+  }
+
+  @Override
+  public TaskOutput.Builder finish() throws IOException {
+    endPart();
+    endVectors();
+    return output;
+  }
+
+  private void addBorn(RowBlock rows) throws IOException {
+    for (int place : change.getDefinition().getNotNullList()) {
+      if (rows.columns().get(place).hasNull()) {
+        throw new TaskException(
+            TaskFailure.Blame.INPUT,
+            "The column %s is NOT NULL, and a row would have no value in it."
+                .formatted(change.getDefinition().getColumns(place).getName()));
+      }
+    }
+    if (part == null) {
+      Workload.Builder numbered = workload.toBuilder();
+      numbered.getTaskBuilder().setAttempt(nextId());
+      part =
+          new RangedPart(numbered.build(), change.getDefinition().getColumnsList(), places.hash());
+    }
+    part.add(0, rows);
+    Arrays.stream(rows.columns().get(places.hash()).low, 0, rows.rows()).forEach(hashes);
+    long inserted = Arrays.stream(rows.columns().get(places.inserted()).low, 0, rows.rows()).sum();
+    output.setChangedRows(output.getChangedRows() + inserted);
+    if (part.bytes() >= PART_BYTES) {
+      endPart();
+    }
+  }
+
+  private void addVector(List<BlockColumn> columns, int row) throws IOException {
+    int number = (int) columns.get(places.part()).low[row];
+    BlockColumn lists = columns.get(places.lines());
+    int from = (int) lists.high[row];
+    LongStream dying =
+        lists.low[row] == 0
+            ? LongStream.empty()
+            : Arrays.stream(lists.members.getFirst().low, from, from + (int) lists.low[row]);
+    String earlier = columns.get(places.vector()).text(row);
+    long[] lines =
+        LongStream.concat(
+                dying,
+                earlier.isEmpty()
+                    ? LongStream.empty()
+                    : new DeadLines(Base64.getDecoder().decode(earlier)).stream())
+            .sorted()
+            .toArray();
+    if (IntStream.range(1, lines.length).anyMatch(at -> lines[at] == lines[at - 1])) {
+      throw new TaskException(
+          TaskFailure.Blame.INPUT,
+          "The statement would change a row of the table twice, since several rows of its source"
+              + " match it. Leave one for each, as with DISTINCT ON or GROUP BY.");
+    }
+    output
+        .setChangedRows(output.getChangedRows() + lists.low[row])
+        .setKilledRows(output.getKilledRows() + lists.low[row]);
+    if (!retired.get(number)) {
+      vectors.add(number, lines);
+    }
+    if (vectors.isFull()) {
+      // Objects are numbered in turn.
+      endPart();
+      endVectors();
+    }
+  }
+
+  private void endPart() throws IOException {
+    if (part != null) {
+      TaskOutput.Builder written = part.finish();
+      written
+          .getWrittenBuilder(0)
+          .getTableBuilder()
+          .getPartBuilder()
+          .setLeastHash(hashes.getMin())
+          .setGreatestHash(hashes.getMax());
+      output
+          .addAllChunks(written.getChunksList())
+          .addAllWritten(written.getWrittenList())
+          .setLinesDigest(output.getLinesDigest() + written.getLinesDigest());
+      part = null;
+      hashes = new LongSummaryStatistics();
+    }
+  }
+
+  private void endVectors() throws IOException {
+    if (!vectors.isEmpty()) {
+      vectors.seal(workload, nextId(), output);
+      vectors = new VectorChunk();
+    }
+  }
+
+  private long nextId() {
+    if (output.getChunksCount() >= ObjectIds.PER_ATTEMPT / 16) {
+      throw new TaskException(
+          TaskFailure.Blame.INPUT,
+          "One task of the statement gives too many rows. Is a join's condition missing?");
+    }
+    return workload.getTask().getAttempt() + output.getChunksCount();
+  }
+}

@@ -1,0 +1,69 @@
+package org.deskfarm.engine.stage;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.deskfarm.format.wire.FileSummary;
+import org.deskfarm.format.wire.SqlFragment;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.TypedColumn;
+import org.deskfarm.format.wire.Workload;
+import org.deskfarm.query.Fragments;
+import org.deskfarm.sql.block.BlockColumn;
+import org.deskfarm.sql.block.RowBlock;
+
+/** A file of a published answer, with its ranges, by which later queries skip it. */
+final class RangedPart implements BlockSink {
+  private final CsvPart part;
+  private final ColumnRanges ranges;
+  private final int texts;
+  private final int ranged;
+  private long rows;
+  private long bytes;
+
+  /**
+   * @param texts how many of a block's columns, the first, are written
+   */
+  RangedPart(Workload workload, List<TypedColumn> columns, int texts) {
+    this.texts = texts;
+    part = new CsvPart(workload);
+    ranges = new ColumnRanges(columns);
+    ranged = ColumnRanges.placesIn(columns).size();
+  }
+
+  /** Gives the first so many columns as text, the rest as they are, and then those with ranges. */
+  static SqlFragment feeding(SqlFragment fragment, List<TypedColumn> columns, int texts) {
+    return Fragments.asText(
+        fragment,
+        texts,
+        Stream.concat(
+                IntStream.range(texts, fragment.getColumnsCount()).boxed(),
+                ColumnRanges.placesIn(columns).stream())
+            .toList());
+  }
+
+  @Override
+  public void add(int map, RowBlock block) throws IOException {
+    List<BlockColumn> all = block.columns();
+    part.add(map, new RowBlock(all.subList(0, texts)));
+    ranges.add(all.subList(all.size() - ranged, all.size()));
+    rows += block.rows();
+    bytes += all.stream().limit(texts).mapToLong(column -> column.textBytes + column.count).sum();
+  }
+
+  /** About how long it is so far. */
+  long bytes() {
+    return bytes;
+  }
+
+  @Override
+  public TaskOutput.Builder finish() throws IOException {
+    TaskOutput.Builder output = part.finish();
+    output
+        .addWrittenBuilder()
+        .setChunks(output.getChunksCount())
+        .setSummary(FileSummary.newBuilder().setRows(rows).addAllRanges(ranges.packed()));
+    return output;
+  }
+}

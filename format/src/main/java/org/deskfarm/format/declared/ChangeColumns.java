@@ -1,0 +1,57 @@
+package org.deskfarm.format.declared;
+
+import java.util.List;
+import org.deskfarm.format.wire.ColumnType;
+import org.deskfarm.format.wire.TableChange;
+import org.deskfarm.format.wire.TypedColumn;
+
+/**
+ * The places of the columns in the answer of a query that changes a table. Each row is either one
+ * that is born, or the news of one part: the lines that die there, and its vector so far.
+ *
+ * @param values how many columns the table has. They come first
+ */
+public record ChangeColumns(int values) {
+  /** Those of a file of vectors, which has each of them as a row too. */
+  public static final List<TypedColumn> OF_VECTORS =
+      List.of(
+          TypedColumn.newBuilder().setName("part").setType(ColumnType.INTEGER).build(),
+          TypedColumn.newBuilder().setName("vector").setType(ColumnType.VARCHAR).build());
+
+  public static ChangeColumns of(TableChange change) {
+    return new ChangeColumns(change.getDefinition().getColumnsCount());
+  }
+
+  /** See {@link TableNames#SOURCE}. */
+  public int source() {
+    return values;
+  }
+
+  /** Of the cluster key, or 0. */
+  public int hash() {
+    return values + 1;
+  }
+
+  /** Whether the row takes no other's place. */
+  public int inserted() {
+    return values + 2;
+  }
+
+  /** The rest are there only if rows may die, and are NULL in a row that is born. */
+  public int part() {
+    return values + 3;
+  }
+
+  public int lines() {
+    return values + 4;
+  }
+
+  /** In base 64. */
+  public int vector() {
+    return values + 5;
+  }
+
+  public int count(TableChange change) {
+    return (change.getKills() ? vector() : inserted()) + 1;
+  }
+}
