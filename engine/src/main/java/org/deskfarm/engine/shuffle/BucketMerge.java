@@ -3,10 +3,7 @@ package org.deskfarm.engine.shuffle;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.deskfarm.engine.TaskContext;
 import org.jspecify.annotations.Nullable;
 
@@ -24,28 +21,23 @@ final class BucketMerge extends SortedBatches {
   /** A merger of fewer fits the cache. */
   static final int FEWEST_PIECES = 1_000;
 
-  private static final int BUCKETS = 256;
+  private static final int BUCKETS = 1024;
   private static final int SAMPLED_PIECES = 16;
-  private static final int BATCH_CELLS = 48 << 10;
 
   private final Buckets buckets;
+  private final Splitters splitters;
   private final RowSorter sorter = new RowSorter(rows);
 
-  /** The first row of each bucket but the first. */
-  private final Rows splitters;
-
-  private final int[] sizes = new int[BUCKETS];
-  private long[] rowBuckets = {};
+  private final long[] rowBuckets = new long[Buckets.BATCH_ROWS];
   private @Nullable PieceHeader header;
-  private @Nullable Rows words;
   private long sealedHash;
   private int nextBucket;
   private long merged;
 
   private BucketMerge(RecordLayout layout, long memoryBytes) {
     super(layout);
-    buckets = new Buckets(layout, BUCKETS, new MapMemory(memoryBytes, false));
-    splitters = new Rows(layout);
+    splitters = new Splitters(layout);
+    buckets = new Buckets(layout, Math.min(BUCKETS, Buckets.most(memoryBytes)), memoryBytes);
   }
 
   /** Null if these pieces don't suit it. They may then have been read in vain. */
@@ -70,7 +62,7 @@ final class BucketMerge extends SortedBatches {
     for (int i = 0; i < SAMPLED_PIECES; i++) {
       PieceReader piece = opener.open(pieces.get(i * pieces.size() / SAMPLED_PIECES));
       while (piece.hasMore()) {
-        piece.read(rows);
+        piece.read(rows, Buckets.BATCH_ROWS);
         if (!fits(rows.size, context)) {
           return false;
         }
@@ -80,68 +72,35 @@ final class BucketMerge extends SortedBatches {
       return false;
     }
     sort();
-    int[] chosen =
-        IntStream.range(1, BUCKETS)
-            .map(bucket -> order[(int) ((long) bucket * count / BUCKETS)])
-            .toArray();
-    splitters.gather(rows, chosen, 0, chosen.length);
+    splitters.choose(rows, order, buckets.count());
     rows.clear();
     return true;
   }
 
   private boolean fill(List<Piece> pieces, Opener opener, TaskContext context) throws IOException {
-    int batchRows = BATCH_CELLS / rows.width;
-    rowBuckets = new long[batchRows + PieceHeader.LONGEST_STRIP];
     int dealtPieces = 0;
     for (Piece each : pieces) {
       PieceReader piece = opener.open(each);
       header = header == null ? piece.header : header.plus(piece.header);
-      for (int bucket = 0; piece.hasMore(); ) {
-        int from = rows.size;
-        piece.read(rows);
-        bucket = place(from, bucket);
-        if (rows.size >= batchRows && !deal(context)) {
+      while (piece.hasMore()) {
+        piece.read(rows, Buckets.BATCH_ROWS - rows.size);
+        if (rows.size > Buckets.BATCH_ROWS - PieceHeader.LONGEST_STRIP && !deal(context)) {
           return false;
         }
       }
       sealedHash += piece.sealedHash();
       context.progress(++dealtPieces / 2.0 / pieces.size());
     }
-    return rows.size == 0 || deal(context);
-  }
-
-  /** Walks a piece's latest rows and the splitters side by side. Returns the last row's bucket. */
-  private int place(int from, int firstBucket) {
-    long[] keys = rows.columns[0];
-    long[] limits = splitters.columns[0];
-    int bucket = firstBucket;
-    int row = from;
-    while (row < rows.size && bucket < BUCKETS - 1) {
-      int stays =
-          keys[row] == limits[bucket]
-              ? rows.compare(row, splitters, bucket, 1, rows.width) >>> 31
-              : Rows.less(keys[row], limits[bucket]);
-      rowBuckets[row] = bucket;
-      row += stays;
-      bucket += 1 - stays;
-    }
-    Arrays.fill(rowBuckets, row, rows.size, bucket);
-    return bucket;
+    return deal(context);
   }
 
   /** Returns whether every bucket can still be sorted at once. */
   private boolean deal(TaskContext context) {
-    int largest = 0;
-    for (int row = 0; row < rows.size; row++) {
-      sizes[(int) rowBuckets[row] >>> buckets.shift]++;
-    }
-    for (int size : sizes) {
-      largest = Math.max(largest, size);
-    }
+    splitters.place(rows, rowBuckets);
     buckets.add(rows, rowBuckets);
     rows.clear();
     context.alive();
-    return fits(largest, context);
+    return fits(buckets.largest(), context);
   }
 
   /** Arrays that grow may be half as large again as what they hold. */
@@ -172,19 +131,7 @@ final class BucketMerge extends SortedBatches {
     if (nextBucket == buckets.count()) {
       return false;
     }
-    RowPacking packing = requireNonNull(buckets.packing());
-    if (words == null) {
-      words =
-          new Rows(
-              new RecordLayout(
-                  Collections.nCopies(packing.words(), RecordLayout.Type.NUMBER),
-                  0,
-                  packing.words()));
-    }
-    buckets.take(nextBucket++, Integer.MAX_VALUE / 2, 1, words, rows);
-    rows.reserveRows(words.size);
-    packing.unpack(words.columns, words.size, 0, rows.width, rows.columns);
-    rows.size = words.size;
+    buckets.take(nextBucket++, Integer.MAX_VALUE / 2, 1, rows);
     sort();
     merged += count;
     return true;
