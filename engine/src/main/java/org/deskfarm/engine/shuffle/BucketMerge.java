@@ -3,26 +3,29 @@ package org.deskfarm.engine.shuffle;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.format.column.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders thousands of small pieces of numbers, if they fit in memory, by a sample sort. Each piece
- * is decoded from end to end and dealt into {@link Buckets} of rising keys, and then each bucket is
- * sorted. All of that stays in the cache, where a {@link Merger} would hold a strip of every piece.
- * See journal/wide-merges.md.
+ * Orders unsorted pieces by a sample sort. Each piece is decoded from end to end and dealt into
+ * {@link Buckets} of rising keys, and then each bucket is sorted. Whenever the memory is full, the
+ * buckets are emptied into a spill, and the spills are then merged.
  */
 final class BucketMerge extends SortedBatches {
   interface Opener {
     PieceReader open(Piece piece) throws IOException;
   }
 
-  /** A merger of fewer fits the cache. */
+  /** So many stand for a large job. */
   static final int FEWEST_PIECES = 1_000;
 
   private static final int BUCKETS = 1024;
   private static final int SAMPLED_PIECES = 16;
+  private static final int BATCH_TEXT_BYTES = 128 << 10;
+  private static final int BUCKET_BYTES = 32 << 10;
 
   private final Buckets buckets;
   private final Splitters splitters;
@@ -33,6 +36,7 @@ final class BucketMerge extends SortedBatches {
   private long sealedHash;
   private int nextBucket;
   private long merged;
+  private long held;
 
   private BucketMerge(RecordLayout layout, long memoryBytes) {
     super(layout);
@@ -40,62 +44,69 @@ final class BucketMerge extends SortedBatches {
     buckets = new Buckets(layout, Math.min(BUCKETS, Buckets.most(memoryBytes)), memoryBytes);
   }
 
-  /** Null if these pieces don't suit it. They may then have been read in vain. */
-  static @Nullable BucketMerge of(
-      RecordLayout layout, List<Piece> pieces, Opener opener, TaskContext context)
+  static SortedBatches of(
+      RecordLayout layout, List<Piece> pieces, Spills spills, int partition, TaskContext context)
       throws IOException {
-    long storedBytes = pieces.stream().mapToLong(piece -> piece.extent().getLength()).sum();
-    // A bucket packs less tightly than a piece.
-    if (layout.hasText()
-        || pieces.size() < FEWEST_PIECES
-        || 3 * storedBytes > context.memoryBytes()) {
-      return null;
-    }
     var merge = new BucketMerge(layout, context.memoryBytes());
-    return merge.sample(pieces, opener, context) && merge.fill(pieces, opener, context)
-        ? merge
-        : null;
-  }
-
-  private boolean sample(List<Piece> pieces, Opener opener, TaskContext context)
-      throws IOException {
-    for (int i = 0; i < SAMPLED_PIECES; i++) {
-      PieceReader piece = opener.open(pieces.get(i * pieces.size() / SAMPLED_PIECES));
-      while (piece.hasMore()) {
-        piece.read(rows, Buckets.BATCH_ROWS);
-        if (!fits(rows.size, context)) {
-          return false;
-        }
-      }
-    }
-    if (rows.size == 0) {
-      return false;
-    }
-    sort();
-    splitters.choose(rows, order, buckets.count());
-    rows.clear();
-    return true;
-  }
-
-  private boolean fill(List<Piece> pieces, Opener opener, TaskContext context) throws IOException {
-    int dealtPieces = 0;
+    merge.sample(pieces, piece -> spills.open(piece, partition), context);
+    List<Piece> spilled = new ArrayList<>();
     for (Piece each : pieces) {
-      PieceReader piece = opener.open(each);
-      header = header == null ? piece.header : header.plus(piece.header);
+      PieceReader piece = spills.open(each, partition);
+      merge.header = merge.header == null ? piece.header : merge.header.plus(piece.header);
       while (piece.hasMore()) {
-        piece.read(rows, Buckets.BATCH_ROWS - rows.size);
-        if (rows.size > Buckets.BATCH_ROWS - PieceHeader.LONGEST_STRIP && !deal(context)) {
-          return false;
+        piece.read(merge.rows, Buckets.BATCH_ROWS - merge.rows.size);
+        if ((merge.rows.size > Buckets.BATCH_ROWS - PieceHeader.LONGEST_STRIP
+                || merge.rows.textSize > BATCH_TEXT_BYTES)
+            && !merge.deal(context)) {
+          spilled.add(spills.spill(merge::drain));
         }
       }
-      sealedHash += piece.sealedHash();
-      context.progress(++dealtPieces / 2.0 / pieces.size());
+      merge.sealedHash += piece.sealedHash();
     }
-    return deal(context);
+    var _ = merge.deal(context);
+    if (spilled.isEmpty()) {
+      return merge.header == null ? spills.merge(List.of(), partition) : merge;
+    }
+    spilled.add(spills.spill(merge::drain));
+    MalformedException.unless(merge.sealedHash == 0, "its records are not those that were sealed");
+    return spills.merge(spilled, partition);
+  }
+
+  private void sample(List<Piece> pieces, Opener opener, TaskContext context) throws IOException {
+    int sampled = Math.min(SAMPLED_PIECES, pieces.size());
+    for (int i = 0; i < sampled && fits(rows.size, context); i++) {
+      PieceReader piece = opener.open(pieces.get(i * pieces.size() / sampled));
+      for (int end = rows.size + BUCKETS; piece.hasMore() && rows.size < end; ) {
+        piece.read(rows, Buckets.BATCH_ROWS);
+      }
+    }
+    if (rows.size > 0) {
+      sort();
+      long bytes = pieces.stream().mapToLong(piece -> piece.extent().getLength()).sum();
+      splitters.choose(rows, order, Math.clamp(bytes / BUCKET_BYTES, 1, buckets.count()));
+    }
+    rows.clear();
+  }
+
+  /** Writes all that is held as one sorted piece. */
+  private long drain(PieceWriter writer) throws IOException {
+    PieceHeader all = header();
+    writer.start(new PieceHeader(all.partitions(), all.partition(), held, all.largestText()));
+    while (nextBatch()) {
+      writer.write(rows, order, 0, count);
+    }
+    writer.end(writer.hash());
+    sealedHash -= writer.hash();
+    rows.clear();
+    nextBucket = 0;
+    long written = held;
+    held = 0;
+    return written;
   }
 
   /** Returns whether every bucket can still be sorted at once. */
   private boolean deal(TaskContext context) {
+    held += rows.size;
     splitters.place(rows, rowBuckets);
     buckets.add(rows, rowBuckets);
     rows.clear();
@@ -131,7 +142,7 @@ final class BucketMerge extends SortedBatches {
     if (nextBucket == buckets.count()) {
       return false;
     }
-    buckets.take(nextBucket++, Integer.MAX_VALUE / 2, 1, rows);
+    buckets.take(nextBucket++, Integer.MAX_VALUE / 2, Integer.MAX_VALUE, rows);
     sort();
     merged += count;
     return true;

@@ -124,6 +124,7 @@ final class Buckets {
     if (bytes == 0) {
       extremes = new Extremes(columns.length);
       packing = null;
+      largest = 0;
     }
     for (int from = 0; from < rows.size; from += BATCH_ROWS) {
       int count = Math.min(rows.size - from, BATCH_ROWS);

@@ -8,13 +8,10 @@ import java.util.List;
 import org.deskfarm.engine.TaskContext;
 
 /**
- * Empties a map's buckets into pieces, section after section. A bucket that is too large to sort at
- * once is sorted in parts, which are packed in memory and merged.
+ * Empties a map's buckets into pieces, section after section. A bucket that is too large to unpack
+ * at once is packed in parts, which are then joined.
  */
 final class SectionSorter {
-  /** The cells of rows that can be gathered in any order without leaving the cache. */
-  private static final int CACHED_CELLS = 64 << 10;
-
   private final RecordLayout layout;
   private final Router router;
   private final Buckets buckets;
@@ -22,7 +19,6 @@ final class SectionSorter {
   private final int mostRows;
   private final long mostTextBytes;
   private final Rows rows;
-  private final RowSorter sorter;
   private final CountingSort bySection = new CountingSort();
   private int bucket = -1;
 
@@ -41,7 +37,6 @@ final class SectionSorter {
     mostTextBytes = Math.max(1, memoryBytes / 4);
     mostRows = (int) Math.max(1, (layout.hasText() ? memoryBytes / 2 : memoryBytes) / rowBytes);
     rows = new Rows(layout);
-    sorter = new RowSorter(rows);
   }
 
   /** Writes a section, which must follow the last, and whose hashes must add up to this sum. */
@@ -55,12 +50,18 @@ final class SectionSorter {
       records = writeSorted(index, run.pieces);
       run.pieces.end(hash);
     } else {
-      var merger = new Merger(layout, parts.set(index, List.of()));
-      merger.writeTo(run.pieces, context::alive);
-      if (merger.sealedHash() != hash) {
-        throw ShuffleFaults.corruption("Records changed between being emitted and being sorted");
+      List<PieceReader> joined = parts.set(index, List.of());
+      var header = joined.stream().map(part -> part.header).reduce(PieceHeader::plus).orElseThrow();
+      run.pieces.start(header);
+      for (PieceReader part : joined) {
+        while (part.hasMore()) {
+          rows.clear();
+          part.read(rows, PieceHeader.BLOCK_ROWS);
+          run.pieces.write(rows);
+        }
       }
-      records = merger.header().rows();
+      run.pieces.end(hash);
+      records = header.rows();
     }
     run.endSection(records);
     context.alive();
@@ -89,12 +90,6 @@ final class SectionSorter {
     } catch (IndexOutOfBoundsException e) {
       throw ShuffleFaults.corruption("Records that were held in memory can't be unpacked");
     }
-    for (int index = 0; index < sections; index++) {
-      sorter.sort(bySection.order, bySection.start(index), bySection.end(index));
-    }
-    if ((long) rows.size * rows.width > CACHED_CELLS) {
-      rows.arrange(bySection.order);
-    }
   }
 
   private void packParts() throws IOException {
@@ -119,7 +114,11 @@ final class SectionSorter {
     int to = bySection.end(index);
     int partition = router.partition((bucket << buckets.shift) + index);
     writer.start(PieceHeader.of(router.partitions(), partition, rows, bySection.order, from, to));
-    writer.write(rows, bySection.order, from, to);
+    if (from == 0 && to == rows.size && to > 0 && to <= PieceHeader.BLOCK_ROWS) {
+      writer.write(rows);
+    } else {
+      writer.write(rows, bySection.order, from, to);
+    }
     return to - from;
   }
 }

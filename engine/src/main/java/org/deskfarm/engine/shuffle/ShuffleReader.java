@@ -86,10 +86,7 @@ public final class ShuffleReader implements AutoCloseable {
   }
 
   private SortedBatches merge() throws IOException {
-    int partition = range.getPartition();
-    BucketMerge quick =
-        BucketMerge.of(layout, pieces, piece -> spills.open(piece, partition), context);
-    return quick != null ? quick : spills.merge(pieces, partition);
+    return BucketMerge.of(layout, pieces, spills, range.getPartition(), context);
   }
 
   private void advance(RangeScan scan, RecordCursor cursor) throws IOException {
@@ -129,8 +126,7 @@ public final class ShuffleReader implements AutoCloseable {
 
   private void checkAlone(Piece piece) throws IOException {
     try {
-      PieceReader reader = spills.open(piece, range.getPartition());
-      var merger = new Merger(layout, List.of(reader));
+      var merger = BucketMerge.of(layout, List.of(piece), spills, range.getPartition(), context);
       var scan = new RangeScan(layout, range, merger);
       var cursor = new RecordCursor(layout, merger.rows, self -> next(scan, self));
       while (cursor.next()) {

@@ -58,7 +58,13 @@ final class Spills implements AutoCloseable {
           excess -= spilled.getLast().memoryBytes();
           used -= spilled.getLast().memoryBytes();
         }
-        waiting.add(spill(new Merger(layout, spilled)));
+        waiting.add(
+            spill(
+                writer -> {
+                  var merger = new Merger(layout, spilled);
+                  merger.writeTo(writer, context::alive);
+                  return merger.header().rows();
+                }));
       }
       context.alive();
     }
@@ -73,14 +79,18 @@ final class Spills implements AutoCloseable {
     return reader;
   }
 
-  private Piece spill(Merger merger) throws IOException {
+  /** Writes one piece, and returns how many records it has. */
+  interface Content {
+    long writeTo(PieceWriter writer) throws IOException;
+  }
+
+  Piece spill(Content content) throws IOException {
     byte[] key = new byte[KEY_BYTES];
     new SecureRandom().nextBytes(key);
     Path path = scratch.resolve("spill-" + written.size());
     written.add(path);
     try (RunFile run = new RunFile(layout, ID, key, path)) {
-      merger.writeTo(run.pieces, context::alive);
-      run.endSection(merger.header().rows());
+      run.endSection(content.writeTo(run.pieces));
       run.finish();
     }
     return new Piece(ObjectIndex.extent(ID, path, 0, 1), ByteString.copyFrom(key), 0);

@@ -3,7 +3,7 @@ package org.deskfarm.engine.shuffle;
 import java.util.stream.IntStream;
 import org.deskfarm.format.column.Bits;
 
-/** Some rows of numbers in order, which cut all others into buckets of about the same size. */
+/** Some rows in order, which cut all others into buckets of about the same size. */
 final class Splitters {
   /** With so many cells for each splitter, few rows fall into a cell that has one. */
   private static final int CELL_BITS = 4;
@@ -11,7 +11,7 @@ final class Splitters {
   private final Rows splitters;
 
   // The first field's range is cut into equal cells. For each, how many splitters lie before it.
-  private char[] before = {};
+  private char[] before = new char[2];
   private long least;
   private long most;
   private int shift;
@@ -27,12 +27,13 @@ final class Splitters {
             .map(bucket -> order[(int) ((long) bucket * sample.size / buckets)])
             .toArray();
     splitters.gather(sample, chosen, 0, chosen.length);
-    least = sample.cell(order[0], 0);
-    most = sample.cell(order[sample.size - 1], 0);
+    splitters.text = sample.text.clone();
+    least = sample.prefix(order[0]);
+    most = sample.prefix(order[sample.size - 1]);
     shift = Math.max(0, Bits.length(most - least) - Bits.length(buckets - 1) - CELL_BITS);
     before = new char[cell(most) + 2];
     for (int i = 0; i < splitters.size; i++) {
-      before[cell(splitters.cell(i, 0)) + 1]++;
+      before[cell(splitters.prefix(i)) + 1]++;
     }
     for (int cell = 1; cell < before.length; cell++) {
       before[cell] += before[cell - 1];
@@ -41,10 +42,9 @@ final class Splitters {
 
   /** Writes each row's bucket: the number of splitters that are not above it. */
   void place(Rows rows, long[] buckets) {
-    long[] keys = rows.columns[0];
     char[] before = this.before;
     for (int row = 0; row < rows.size; row++) {
-      int cell = cell(keys[row]);
+      int cell = cell(rows.prefix(row));
       int first = before[cell];
       int end = before[cell + 1];
       buckets[row] = first == end ? first : search(rows, row, first, end - first);
@@ -65,6 +65,9 @@ final class Splitters {
 
   /** 1 if the row is below the splitter, or else 0. */
   private int below(Rows rows, int row, int splitter) {
+    if (rows.textFields.length > 0) {
+      return rows.compare(row, splitters, splitter, 0, rows.width) >>> 31;
+    }
     int field = 0;
     while (field < rows.width - 1 && rows.cell(row, field) == splitters.cell(splitter, field)) {
       field++;
