@@ -3,115 +3,145 @@ package org.deskfarm.engine.shuffle;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.deskfarm.engine.TaskContext;
-import org.deskfarm.format.column.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders unsorted pieces by a sample sort. Each piece is decoded from end to end and dealt into
- * {@link Buckets} of rising keys, and then each bucket is sorted. Whenever the memory is full, the
- * buckets are emptied into a spill, and the spills are then merged.
+ * Orders thousands of small pieces of numbers, if they fit in memory, by a sample sort. Each piece
+ * is decoded from end to end and dealt into {@link Buckets} of rising keys, and then each bucket is
+ * sorted. All of that stays in the cache, where a {@link Merger} would hold a strip of every piece.
+ * See journal/wide-merges.md.
  */
 final class BucketMerge extends SortedBatches {
   interface Opener {
     PieceReader open(Piece piece) throws IOException;
   }
 
-  /** So many stand for a large job. */
+  /** A merger of fewer fits the cache. */
   static final int FEWEST_PIECES = 1_000;
 
-  private static final int BUCKETS = 1024;
+  private static final int BUCKETS = 256;
   private static final int SAMPLED_PIECES = 16;
-  private static final int BATCH_TEXT_BYTES = 128 << 10;
-  private static final int BUCKET_BYTES = 32 << 10;
+  private static final int BATCH_CELLS = 48 << 10;
 
   private final Buckets buckets;
-  private final Splitters splitters;
   private final RowSorter sorter = new RowSorter(rows);
 
-  private final long[] rowBuckets = new long[Buckets.BATCH_ROWS];
+  /** The first row of each bucket but the first. */
+  private final Rows splitters;
+
+  private final int[] sizes = new int[BUCKETS];
+  private long[] rowBuckets = {};
   private @Nullable PieceHeader header;
+  private @Nullable Rows words;
   private long sealedHash;
   private int nextBucket;
   private long merged;
-  private long held;
 
   private BucketMerge(RecordLayout layout, long memoryBytes) {
     super(layout);
-    splitters = new Splitters(layout);
-    buckets = new Buckets(layout, Math.min(BUCKETS, Buckets.most(memoryBytes)), memoryBytes);
+    buckets = new Buckets(layout, BUCKETS, new MapMemory(memoryBytes, false));
+    splitters = new Rows(layout);
   }
 
-  static SortedBatches of(
-      RecordLayout layout, List<Piece> pieces, Spills spills, int partition, TaskContext context)
+  /** Null if these pieces don't suit it. They may then have been read in vain. */
+  static @Nullable BucketMerge of(
+      RecordLayout layout, List<Piece> pieces, Opener opener, TaskContext context)
       throws IOException {
+    long storedBytes = pieces.stream().mapToLong(piece -> piece.extent().getLength()).sum();
+    // A bucket packs less tightly than a piece.
+    if (layout.hasText()
+        || pieces.size() < FEWEST_PIECES
+        || 3 * storedBytes > context.memoryBytes()) {
+      return null;
+    }
     var merge = new BucketMerge(layout, context.memoryBytes());
-    merge.sample(pieces, piece -> spills.open(piece, partition), context);
-    List<Piece> spilled = new ArrayList<>();
-    for (Piece each : pieces) {
-      PieceReader piece = spills.open(each, partition);
-      merge.header = merge.header == null ? piece.header : merge.header.plus(piece.header);
+    return merge.sample(pieces, opener, context) && merge.fill(pieces, opener, context)
+        ? merge
+        : null;
+  }
+
+  private boolean sample(List<Piece> pieces, Opener opener, TaskContext context)
+      throws IOException {
+    for (int i = 0; i < SAMPLED_PIECES; i++) {
+      PieceReader piece = opener.open(pieces.get(i * pieces.size() / SAMPLED_PIECES));
       while (piece.hasMore()) {
-        piece.read(merge.rows, Buckets.BATCH_ROWS - merge.rows.size);
-        if ((merge.rows.size > Buckets.BATCH_ROWS - PieceHeader.LONGEST_STRIP
-                || merge.rows.textSize > BATCH_TEXT_BYTES)
-            && !merge.deal(context)) {
-          spilled.add(spills.spill(merge::drain));
+        piece.read(rows);
+        if (!fits(rows.size, context)) {
+          return false;
         }
       }
-      merge.sealedHash += piece.sealedHash();
     }
-    var _ = merge.deal(context);
-    if (spilled.isEmpty()) {
-      return merge.header == null ? spills.merge(List.of(), partition) : merge;
+    if (rows.size == 0) {
+      return false;
     }
-    spilled.add(spills.spill(merge::drain));
-    MalformedException.unless(merge.sealedHash == 0, "its records are not those that were sealed");
-    return spills.merge(spilled, partition);
+    sort();
+    int[] chosen =
+        IntStream.range(1, BUCKETS)
+            .map(bucket -> order[(int) ((long) bucket * count / BUCKETS)])
+            .toArray();
+    splitters.gather(rows, chosen, 0, chosen.length);
+    rows.clear();
+    return true;
   }
 
-  private void sample(List<Piece> pieces, Opener opener, TaskContext context) throws IOException {
-    int sampled = Math.min(SAMPLED_PIECES, pieces.size());
-    for (int i = 0; i < sampled && fits(rows.size, context); i++) {
-      PieceReader piece = opener.open(pieces.get(i * pieces.size() / sampled));
-      for (int end = rows.size + BUCKETS; piece.hasMore() && rows.size < end; ) {
-        piece.read(rows, Buckets.BATCH_ROWS);
+  private boolean fill(List<Piece> pieces, Opener opener, TaskContext context) throws IOException {
+    int batchRows = BATCH_CELLS / rows.width;
+    rowBuckets = new long[batchRows + PieceHeader.LONGEST_STRIP];
+    int dealtPieces = 0;
+    for (Piece each : pieces) {
+      PieceReader piece = opener.open(each);
+      header = header == null ? piece.header : header.plus(piece.header);
+      for (int bucket = 0; piece.hasMore(); ) {
+        int from = rows.size;
+        piece.read(rows);
+        bucket = place(from, bucket);
+        if (rows.size >= batchRows && !deal(context)) {
+          return false;
+        }
       }
+      sealedHash += piece.sealedHash();
+      context.progress(++dealtPieces / 2.0 / pieces.size());
     }
-    if (rows.size > 0) {
-      sort();
-      long bytes = pieces.stream().mapToLong(piece -> piece.extent().getLength()).sum();
-      splitters.choose(rows, order, Math.clamp(bytes / BUCKET_BYTES, 1, buckets.count()));
-    }
-    rows.clear();
+    return rows.size == 0 || deal(context);
   }
 
-  /** Writes all that is held as one sorted piece. */
-  private long drain(PieceWriter writer) throws IOException {
-    PieceHeader all = header();
-    writer.start(new PieceHeader(all.partitions(), all.partition(), held, all.largestText()));
-    while (nextBatch()) {
-      writer.write(rows, order, 0, count);
+  /** Walks a piece's latest rows and the splitters side by side. Returns the last row's bucket. */
+  private int place(int from, int firstBucket) {
+    long[] keys = rows.columns[0];
+    long[] limits = splitters.columns[0];
+    int bucket = firstBucket;
+    int row = from;
+    while (row < rows.size && bucket < BUCKETS - 1) {
+      int stays =
+          keys[row] == limits[bucket]
+              ? rows.compare(row, splitters, bucket, 1, rows.width) >>> 31
+              : Rows.less(keys[row], limits[bucket]);
+      rowBuckets[row] = bucket;
+      row += stays;
+      bucket += 1 - stays;
     }
-    writer.end(writer.hash());
-    sealedHash -= writer.hash();
-    rows.clear();
-    nextBucket = 0;
-    long written = held;
-    held = 0;
-    return written;
+    Arrays.fill(rowBuckets, row, rows.size, bucket);
+    return bucket;
   }
 
   /** Returns whether every bucket can still be sorted at once. */
   private boolean deal(TaskContext context) {
-    held += rows.size;
-    splitters.place(rows, rowBuckets);
+    int largest = 0;
+    for (int row = 0; row < rows.size; row++) {
+      sizes[(int) rowBuckets[row] >>> buckets.shift]++;
+    }
+    for (int size : sizes) {
+      largest = Math.max(largest, size);
+    }
     buckets.add(rows, rowBuckets);
     rows.clear();
     context.alive();
-    return fits(buckets.largest(), context);
+    return fits(largest, context);
   }
 
   /** Arrays that grow may be half as large again as what they hold. */
@@ -142,7 +172,19 @@ final class BucketMerge extends SortedBatches {
     if (nextBucket == buckets.count()) {
       return false;
     }
-    buckets.take(nextBucket++, Integer.MAX_VALUE / 2, Integer.MAX_VALUE, rows);
+    RowPacking packing = requireNonNull(buckets.packing());
+    if (words == null) {
+      words =
+          new Rows(
+              new RecordLayout(
+                  Collections.nCopies(packing.words(), RecordLayout.Type.NUMBER),
+                  0,
+                  packing.words()));
+    }
+    buckets.take(nextBucket++, Integer.MAX_VALUE / 2, 1, words, rows);
+    rows.reserveRows(words.size);
+    packing.unpack(words.columns, words.size, 0, rows.width, rows.columns);
+    rows.size = words.size;
     sort();
     merged += count;
     return true;

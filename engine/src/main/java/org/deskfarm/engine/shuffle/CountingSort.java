@@ -8,8 +8,8 @@ final class CountingSort {
 
   private int[] ends = {};
 
-  /** Sorts the first {@code count} rows by a number below {@code keys}. */
-  void sort(long[] numbers, int count, int keys) {
+  /** Sorts the first {@code count} rows by a number below {@code keys}, after shifting it right. */
+  void sort(long[] numbers, int count, int shift, int keys) {
     if (order.length < count) {
       order = new int[numbers.length];
     }
@@ -24,13 +24,13 @@ final class CountingSort {
       }
       return;
     }
-    count(numbers, count);
+    count(numbers, count, shift);
     for (int key = 0, start = 0; key < keys; key++) {
       int size = ends[key];
       ends[key] = start;
       start += size;
     }
-    scatter(numbers, count);
+    scatter(numbers, count, shift);
   }
 
   int start(int key) {
@@ -41,18 +41,18 @@ final class CountingSort {
     return ends[key];
   }
 
-  private void count(long[] numbers, int count) {
+  private void count(long[] numbers, int count, int shift) {
     int[] counts = ends;
     for (int row = 0; row < count; row++) {
-      counts[(int) numbers[row]]++;
+      counts[(int) numbers[row] >>> shift]++;
     }
   }
 
-  private void scatter(long[] numbers, int count) {
+  private void scatter(long[] numbers, int count, int shift) {
     int[] next = ends;
     int[] order = this.order;
     for (int row = 0; row < count; row++) {
-      order[next[(int) numbers[row]]++] = row;
+      order[next[(int) numbers[row] >>> shift]++] = row;
     }
   }
 }

@@ -2,55 +2,69 @@ package org.deskfarm.engine.shuffle;
 
 import java.util.Arrays;
 import org.deskfarm.format.column.Sums;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses packings by the smallest and the largest values of the batches that it is shown. It
- * leaves room to grow, so that nearly all batches fit the last packing, and needn't be shown.
+ * Follows the smallest and the largest value in each column of a map's batches, and keeps a packing
+ * that covers them all. It leaves room to grow, so that most batches share the last packing.
  */
 final class Extremes {
-  /** A column that keeps outgrowing its room, as a rising id does, gets more each time. */
-  private static final int GROWTH_BITS = 4;
-
-  private static final int MOST_GROWTH_BITS = 8;
-
   private final long[] smallest;
   private final long[] largest;
+  private final int keyFields;
+
+  /** 1 for a column that has outgrown a packing, and so gets twice the range that it needs. */
   private final int[] extraBits;
 
-  Extremes(int columns) {
+  private @Nullable RowPacking packing;
+
+  Extremes(int columns, int keyFields) {
+    this.keyFields = keyFields;
     smallest = new long[columns];
     largest = new long[columns];
     extraBits = new int[columns];
+    clear();
+  }
+
+  /** Forgets all values. */
+  void clear() {
     Arrays.fill(smallest, Long.MAX_VALUE);
     Arrays.fill(largest, Long.MIN_VALUE);
-    Arrays.fill(extraBits, 1);
+    packing = null;
   }
 
-  void outgrown(int column) {
-    extraBits[column] = Math.min(extraBits[column] + GROWTH_BITS, MOST_GROWTH_BITS);
-  }
-
-  /** A packing for some rows, at least one. */
+  /** A packing for some rows, at least one, and for all those before them. */
   RowPacking add(long[][] columns, int count) {
-    int[] widths = new int[columns.length];
-    int total = 0;
+    boolean covered = true;
     for (int column = 0; column < columns.length; column++) {
       smallest[column] = Math.min(smallest[column], Sums.smallest(columns[column], count));
       largest[column] = Math.max(largest[column], Sums.largest(columns[column], count));
+      if (packing != null && !packing.covers(column, smallest[column], largest[column])) {
+        extraBits[column] = 1;
+        covered = false;
+      }
+    }
+    if (packing == null || !covered) {
+      packing = new RowPacking(smallest, largest, widths());
+    }
+    return packing;
+  }
+
+  /** What the last word has to spare goes to the values. In a key it would slow the sort. */
+  private int[] widths() {
+    int[] widths = new int[smallest.length];
+    int total = 0;
+    for (int column = 0; column < widths.length; column++) {
       int needed = RowPacking.width(smallest[column], largest[column]);
-      widths[column] = Math.min(Long.SIZE, needed + 1);
+      widths[column] = Math.min(Long.SIZE, needed + extraBits[column]);
       total += widths[column];
     }
-    // Room is worth no further word, which every row would have to carry.
-    int spare = Math.floorMod(-total, Long.SIZE);
-    for (int column = 0; column < widths.length; column++) {
-      int added = Math.min(Math.min(extraBits[column] - 1, spare), Long.SIZE - widths[column]);
-      widths[column] += added;
-      spare -= added;
+    // The last column is not a field.
+    int values = widths.length - 1 - keyFields;
+    for (int column = keyFields; column < widths.length - 1; column++) {
+      widths[column] =
+          Math.min(Long.SIZE, widths[column] + Math.floorMod(-total, Long.SIZE) / values);
     }
-    for (int column = 0; column < widths.length; column++) {
-      widths[column] = Math.min(Long.SIZE, widths[column] + spare / widths.length);
-    }
-    return new RowPacking(smallest, largest, widths);
+    return widths;
   }
 }

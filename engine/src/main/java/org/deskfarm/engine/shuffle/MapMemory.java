@@ -6,8 +6,13 @@ package org.deskfarm.engine.shuffle;
  * @param combines whether the job has a combiner, which gains from seeing many records at once
  */
 record MapMemory(long bytes, boolean combines) {
+  /** A batch should stay near the cache while it is dealt into buckets. */
   private static final long MOST_BATCH_BYTES = 2 << 20;
-  private static final long MOST_DEALT_BYTES = 64 << 10;
+
+  private static final long SMALL_BATCH_BYTES = 512 << 10;
+
+  /** Enough for each bucket's segment to be much larger than its objects. */
+  private static final long BATCH_BYTES_PER_SECTION = 8 << 10;
 
   /** Beyond these a larger sort or table gains little, and arrays near the limits of an int. */
   private static final long MOST_SORT_BYTES = 128 << 20;
@@ -18,9 +23,9 @@ record MapMemory(long bytes, boolean combines) {
     return Math.min(bytes / 16, MOST_BATCH_BYTES);
   }
 
-  /** A batch that is dealt into buckets should stay in a core's own cache. */
-  long dealtBytes() {
-    return Math.min(batchBytes(), MOST_DEALT_BYTES);
+  /** With few sections to deal into, a batch can be small enough for a core's own cache. */
+  long batchBytes(int sections) {
+    return Math.min(batchBytes(), Math.max(SMALL_BATCH_BYTES, sections * BATCH_BYTES_PER_SECTION));
   }
 
   long combiningBytes() {

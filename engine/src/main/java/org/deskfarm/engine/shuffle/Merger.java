@@ -36,10 +36,6 @@ final class Merger extends SortedBatches {
   private int[] marks = {};
 
   private final int batchRows;
-
-  /** The rows that are decoded from a piece at once, unless a strip has more. */
-  private final int step;
-
   private boolean started;
   private long merged;
 
@@ -53,10 +49,9 @@ final class Merger extends SortedBatches {
     PieceHeader first = pieces.isEmpty() ? new PieceHeader(1, 0, 0, 0) : pieces.getFirst().header;
     var all = new PieceHeader(first.partitions(), first.partition(), 0, 0);
     int strips = 0;
-    step = Math.min(PieceHeader.LONGEST_STRIP, 2 * BATCH_ROWS / Math.max(1, pieces.size()));
     for (PieceReader piece : pieces) {
       all = all.plus(piece.header);
-      strips += (int) Math.min(piece.header.rows(), Math.max(step, piece.stripRows()));
+      strips += piece.stripRows();
     }
     header = all;
     // Half a strip of each piece stays, as a rule, and each row should be looked at about twice.
@@ -64,7 +59,7 @@ final class Merger extends SortedBatches {
     rows.reserveRows((int) Math.min(all.rows(), strips + batchRows + PieceHeader.LONGEST_STRIP));
     for (int place = 0; place < pieces.size(); place++) {
       if (this.pieces[place].hasMore()) {
-        this.pieces[place].read(rows, step);
+        this.pieces[place].read(rows);
         if (this.pieces[place].hasMore()) {
           put(unfinished++, place, rows.size - 1, rows.prefix(rows.size - 1));
         }
@@ -138,7 +133,7 @@ final class Merger extends SortedBatches {
     long enoughText = (long) rows.textSize + Math.max(BATCH_TEXT_BYTES, rows.textSize / 2);
     while (unfinished > 0 && rows.size < enoughRows && rows.textSize < enoughText) {
       PieceReader piece = pieces[places[0]];
-      piece.read(rows, step);
+      piece.read(rows);
       if (piece.hasMore()) {
         sink(0, places[0], rows.size - 1, rows.prefix(rows.size - 1));
       } else {

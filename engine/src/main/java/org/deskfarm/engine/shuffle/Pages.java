@@ -9,7 +9,7 @@ import java.util.Deque;
  * lies outside the cache, and may be memory that the system has yet to provide.
  */
 final class Pages {
-  static final int WORDS = 512;
+  static final int WORDS = 1024;
 
   /** Enough for a few maps of one chunk each. */
   private static final int MOST_KEPT = (16 << 20) / (WORDS * Long.BYTES);
@@ -33,11 +33,7 @@ final class Pages {
     return free != null ? free : new long[WORDS];
   }
 
-  /** Arrays of other sizes are left to the collector. */
   static void giveBack(long[] page) {
-    if (page.length != WORDS) {
-      return;
-    }
     synchronized (FREE) {
       if (FREE.size() < MOST_KEPT) {
         FREE.add(page);

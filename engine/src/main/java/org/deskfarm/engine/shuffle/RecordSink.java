@@ -22,6 +22,9 @@ public final class RecordSink {
   /** The same for records that come as columns, and so don't wait while the job works. */
   private static final int MAX_COLUMN_ROWS = 1024;
 
+  /** Waiting records may take one part in this many of the memory. */
+  private static final int WAITING_DIVISOR = 16;
+
   /** A row's hash, its section, a packed word, and its place in an order. */
   private static final int EXTRA_BYTES_PER_ROW = 3 * Long.BYTES + Integer.BYTES;
 
@@ -92,7 +95,7 @@ public final class RecordSink {
         foldOver == null
             ? null
             : new FoldTable(rows, foldOver.apply(rows), sums, limits.foldingBytes);
-    mostWaiting = Math.clamp(limits.batchBytes / bytesPerRow(), 1, MAX_WAITING);
+    mostWaiting = Math.clamp(limits.batchBytes / bytesPerRow() / WAITING_DIVISOR, 1, MAX_WAITING);
     keyHashes = new long[mostWaiting];
     textStarts = new int[mostWaiting + 1];
     makeRoom();

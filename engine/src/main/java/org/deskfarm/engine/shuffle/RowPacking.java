@@ -5,92 +5,111 @@ import java.util.List;
 import org.deskfarm.format.column.Bits;
 
 /**
- * Lays columns end to end in a few words for each row. Every loop here does the same to each row,
- * so the compiler can use vectors, and only the words have to be moved one by one.
+ * Lays columns end to end in a few words for each row, the first column highest, so that rows sort
+ * as their words do. Every loop here does the same to each row, so the compiler can use vectors,
+ * and only the words have to be moved one by one.
  */
 final class RowPacking {
   /** The bits of a column from {@code skipped} up, which lie in a word from {@code shift} up. */
-  private record Part(int column, int word, int skipped, int bits, int shift) {}
+  private record Part(int column, int word, int skipped, long mask, int shift, boolean first) {}
 
-  private final Part[] parts;
+  /** The top bit of each word is inverted, which turns its unsigned order into the signed one. */
+  private static final long SIGN = Long.MIN_VALUE;
+
+  private final List<Part> parts = new ArrayList<>();
   private final long[] bases;
-  private final int[] widths;
-  private final int words;
+  private final long[] limits;
+  private int words = 1;
+  private int free = Long.SIZE;
 
   /** Each column gets its width, and the range of that width which is centred on its values. */
   RowPacking(long[] smallest, long[] largest, int[] widths) {
-    this.widths = widths;
     bases = new long[widths.length];
-    List<Part> found = new ArrayList<>();
-    int used = 0;
+    limits = new long[widths.length];
     for (int column = 0; column < widths.length; column++) {
-      // The arithmetic wraps, so the range may too.
-      long room = mask(widths[column]) - (largest[column] - smallest[column]);
-      bases[column] = smallest[column] - (room >>> 1);
-      for (int done = 0; done < widths[column]; ) {
-        int bits = Math.min(widths[column] - done, Long.SIZE - used % Long.SIZE);
-        found.add(new Part(column, used / Long.SIZE, done, bits, used % Long.SIZE));
-        done += bits;
-        used += bits;
-      }
+      long span = mask(widths[column]);
+      long room = (span - (largest[column] - smallest[column])) >>> 1;
+      long base =
+          smallest[column] < Long.MIN_VALUE + room ? Long.MIN_VALUE : smallest[column] - room;
+      bases[column] = Math.min(base, Long.MAX_VALUE - span);
+      limits[column] = bases[column] + span;
+      add(column, widths[column]);
     }
-    parts = found.toArray(new Part[0]);
-    words = Math.ceilDiv(used, Long.SIZE);
   }
 
-  /** The bits that values need, from one up to another: at least one. */
+  /** The bits that values need, from one up to another. */
   static int width(long smallest, long largest) {
-    return Bits.length((largest - smallest) | 1);
+    return Bits.length(largest - smallest);
   }
 
   int words() {
     return words;
   }
 
-  /** Writes the first so many rows. Returns a column that doesn't fit, or -1. */
-  int pack(long[][] columns, int count, long[][] into) {
-    for (Part part : parts) {
-      long all = pack(part, bases[part.column], columns[part.column], count, into[part.word]);
-      if (Bits.length(all) > widths[part.column]) {
-        return part.column;
-      }
-    }
-    return -1;
+  boolean covers(int column, long smallest, long largest) {
+    return smallest >= bases[column] && largest <= limits[column];
   }
 
-  /** Writes the rows from one up to another into the same places of their columns. */
-  void unpack(long[][] packed, int from, int to, long[][] columns) {
-    for (Part part : parts) {
-      unpack(part, bases[part.column], packed[part.word], from, to, columns[part.column]);
+  /** Writes one word of the first so many rows. */
+  void pack(int word, long[][] columns, int count, long[] into) {
+    long kept = 0;
+    for (int i = 0; i < parts.size(); i++) {
+      Part part = parts.get(i);
+      if (part.word == word) {
+        pack(part, bases[part.column], columns[part.column], count, kept, into);
+        kept = -1;
+      }
     }
+  }
+
+  /** Writes some columns of the first so many rows: from one up to, but not including, another. */
+  void unpack(long[][] packed, int count, int from, int to, long[][] columns) {
+    for (int i = 0; i < parts.size(); i++) {
+      Part part = parts.get(i);
+      if (part.column >= from && part.column < to) {
+        unpack(part, bases[part.column], packed[part.word], count, columns[part.column]);
+      }
+    }
+  }
+
+  private void add(int column, int width) {
+    int left = width;
+    do {
+      if (free == 0 && left > 0) {
+        words++;
+        free = Long.SIZE;
+      }
+      int bits = Math.min(left, free);
+      free -= bits;
+      parts.add(new Part(column, words - 1, left - bits, mask(bits), free, left == width));
+      left -= bits;
+    } while (left > 0);
   }
 
   private static long mask(int bits) {
-    return -1L >>> -bits;
+    return bits == 0 ? 0 : -1L >>> -bits;
   }
 
-  /** Returns all the bits that any cell has, less the base. */
-  private static long pack(Part part, long base, long[] cells, int count, long[] words) {
+  private static void pack(Part part, long base, long[] cells, int count, long kept, long[] words) {
+    long mask = part.mask;
     int skipped = part.skipped;
     int shift = part.shift;
-    long kept = shift == 0 ? 0 : -1;
-    long all = 0;
+    long sign = SIGN & ~kept;
     for (int row = 0; row < count; row++) {
-      long code = cells[row] - base;
-      all |= code;
-      words[row] = (words[row] & kept) | code >>> skipped << shift;
+      words[row] =
+          (words[row] & kept) ^ sign ^ ((((cells[row] - base) >>> skipped) & mask) << shift);
     }
-    return all;
   }
 
-  private static void unpack(Part part, long base, long[] words, int from, int to, long[] cells) {
-    long mask = mask(part.bits);
+  private static void unpack(Part part, long base, long[] words, int count, long[] cells) {
+    long mask = part.mask;
     int skipped = part.skipped;
     int shift = part.shift;
-    long kept = skipped == 0 ? 0 : -1;
+    long kept = part.first ? 0 : -1;
     long added = base & ~kept;
-    for (int row = from; row < to; row++) {
-      cells[row] = (cells[row] & kept) + added + (((words[row] >>> shift) & mask) << skipped);
+    for (int row = 0; row < count; row++) {
+      cells[row] =
+          (cells[row] & kept) + added + ((((words[row] ^ SIGN) >>> shift) & mask) << skipped);
     }
   }
 }

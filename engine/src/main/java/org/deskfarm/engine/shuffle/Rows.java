@@ -10,9 +10,6 @@ import org.deskfarm.format.scan.Words;
 public final class Rows {
   private static final int STALE_TEXT_BYTES = 1 << 16;
 
-  /** {@link #copyTexts} may write so many bytes beyond the texts. */
-  static final int COPY_SLACK = 2 * Long.BYTES;
-
   final int width;
   final int keyFields;
   final boolean[] isText;
@@ -21,8 +18,8 @@ public final class Rows {
   final long[][] columns;
   int size;
 
-  /** Always has spare bytes after {@link #textSize}, so text can be read a word at a time. */
-  byte[] text = new byte[COPY_SLACK];
+  /** Always has eight spare bytes after {@link #textSize}, so text can be read a word at a time. */
+  byte[] text = new byte[Long.BYTES];
 
   int textSize;
 
@@ -133,7 +130,7 @@ public final class Rows {
   }
 
   void reserveText(int length) {
-    int needed = Math.addExact(textSize + COPY_SLACK, length);
+    int needed = Math.addExact(textSize + Long.BYTES, length);
     if (needed > text.length) {
       text = Arrays.copyOf(text, Math.max(needed, 2 * text.length));
     }
@@ -274,13 +271,7 @@ public final class Rows {
     int at = start;
     for (int field : textFields) {
       long cell = columns[field][row];
-      if (length(cell) <= COPY_SLACK) {
-        // Two words cost less than a call whose branches depend on the length.
-        Words.put(into, at, Words.at(text, offset(cell)));
-        Words.put(into, at + Long.BYTES, Words.at(text, offset(cell) + Long.BYTES));
-      } else {
-        System.arraycopy(text, offset(cell), into, at, length(cell));
-      }
+      System.arraycopy(text, offset(cell), into, at, length(cell));
       at += length(cell);
     }
     return at;

@@ -50,7 +50,7 @@ final class Runs implements MapResult {
     scratch = Path.of(workload.getScratch());
     bands = task.getMap().getBandsList();
     router = new Router(layout, task.getReducers(), task.getMap().getBoundariesList(), bands);
-    buckets = new Buckets(layout, router.sections(), memory.heldBytes());
+    buckets = new Buckets(layout, router.sections(), memory);
   }
 
   @Override

@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.deskfarm.engine.TaskContext;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Empties a map's buckets into pieces, section after section. A bucket that is too large to unpack
- * at once is packed in parts, which are then joined.
+ * Empties a map's buckets into pieces, section after section. A bucket that is too large to sort at
+ * once is sorted in parts, which are packed in memory and merged.
  */
 final class SectionSorter {
   private final RecordLayout layout;
@@ -18,8 +20,19 @@ final class SectionSorter {
   private final TaskContext context;
   private final int mostRows;
   private final long mostTextBytes;
+  private final @Nullable RowPacking packing;
+
+  /** The rows at hand, packed. Without text they are sorted and moved in this form. */
+  private final Rows words;
+
+  private final Rows blockWords;
+
+  /** Unpacked: all the rows at hand if they have text, and otherwise one block of them. */
   private final Rows rows;
+
+  private final RowSorter sorter;
   private final CountingSort bySection = new CountingSort();
+  private long[] rowSections = {};
   private int bucket = -1;
 
   /** For each section of the bucket, its sorted parts. Empty if the bucket is all in the rows. */
@@ -31,12 +44,19 @@ final class SectionSorter {
     this.router = router;
     this.buckets = buckets;
     this.context = context;
-    long rowBytes =
-        (2L * layout.fields() + 1) * Long.BYTES + Integer.BYTES + RowSorter.BYTES_PER_ROW;
+    packing = buckets.packing();
+    int wordCount = packing == null ? 1 : packing.words();
+    var packed =
+        new RecordLayout(Collections.nCopies(wordCount, RecordLayout.Type.NUMBER), 0, wordCount);
+    int columns = wordCount + (layout.hasText() ? layout.fields() : 0);
+    long rowBytes = (columns + 2L) * Long.BYTES + Integer.BYTES + RowSorter.BYTES_PER_ROW;
     // Text grows by doubling.
     mostTextBytes = Math.max(1, memoryBytes / 4);
     mostRows = (int) Math.max(1, (layout.hasText() ? memoryBytes / 2 : memoryBytes) / rowBytes);
     rows = new Rows(layout);
+    words = new Rows(packed);
+    blockWords = new Rows(packed);
+    sorter = new RowSorter(layout.hasText() ? rows : words);
   }
 
   /** Writes a section, which must follow the last, and whose hashes must add up to this sum. */
@@ -50,18 +70,12 @@ final class SectionSorter {
       records = writeSorted(index, run.pieces);
       run.pieces.end(hash);
     } else {
-      List<PieceReader> joined = parts.set(index, List.of());
-      var header = joined.stream().map(part -> part.header).reduce(PieceHeader::plus).orElseThrow();
-      run.pieces.start(header);
-      for (PieceReader part : joined) {
-        while (part.hasMore()) {
-          rows.clear();
-          part.read(rows, PieceHeader.BLOCK_ROWS);
-          run.pieces.write(rows);
-        }
+      var merger = new Merger(layout, parts.set(index, List.of()));
+      merger.writeTo(run.pieces, context::alive);
+      if (merger.sealedHash() != hash) {
+        throw ShuffleFaults.corruption("Records changed between being emitted and being sorted");
       }
-      run.pieces.end(hash);
-      records = header.rows();
+      records = merger.header().rows();
     }
     run.endSection(records);
     context.alive();
@@ -76,7 +90,7 @@ final class SectionSorter {
       for (int index = 0; index < sections; index++) {
         parts.add(new ArrayList<>());
       }
-      for (; rows.size > 0; take(sections)) {
+      for (; words.size > 0; take(sections)) {
         packParts();
         context.alive();
       }
@@ -85,10 +99,36 @@ final class SectionSorter {
 
   private void take(int sections) {
     try {
-      buckets.take(bucket, mostRows, mostTextBytes, rows);
-      bySection.sort(rows.spareColumn(), rows.size, sections);
+      buckets.take(bucket, mostRows, mostTextBytes, words, rows);
+      unpack();
+      bySection.sort(rowSections, words.size, 0, sections);
     } catch (IndexOutOfBoundsException e) {
       throw ShuffleFaults.corruption("Records that were held in memory can't be unpacked");
+    }
+    for (int index = 0; index < sections; index++) {
+      sorter.sort(bySection.order, bySection.start(index), bySection.end(index));
+    }
+    (layout.hasText() ? rows : words).arrange(bySection.order);
+  }
+
+  /** Unpacks the sections, and with text the rows. */
+  private void unpack() {
+    if (rowSections.length < words.size) {
+      rowSections = new long[words.capacity()];
+    }
+    rows.reserveRows(layout.hasText() ? words.size : 0);
+    long[][] columns = Arrays.copyOf(rows.columns, rows.width + 1);
+    columns[rows.width] = rowSections;
+    if (packing != null) {
+      packing.unpack(
+          words.columns, words.size, layout.hasText() ? 0 : rows.width, columns.length, columns);
+    }
+    if (layout.hasText()) {
+      int textSize = rows.textSize;
+      rows.textSize = 0;
+      rows.placeTexts(words.size);
+      rows.textSize = textSize;
+      rows.size = words.size;
     }
   }
 
@@ -114,11 +154,27 @@ final class SectionSorter {
     int to = bySection.end(index);
     int partition = router.partition((bucket << buckets.shift) + index);
     writer.start(PieceHeader.of(router.partitions(), partition, rows, bySection.order, from, to));
-    if (from == 0 && to == rows.size && to > 0 && to <= PieceHeader.BLOCK_ROWS) {
-      writer.write(rows);
-    } else {
+    if (layout.hasText()) {
       writer.write(rows, bySection.order, from, to);
+    } else if (packing != null) {
+      writeWords(packing, from, to, writer);
     }
     return to - from;
+  }
+
+  private void writeWords(RowPacking packing, int start, int to, PieceWriter writer)
+      throws IOException {
+    for (int from = start; from < to; from += rows.size) {
+      int count = Math.ceilDiv(to - from, Math.ceilDiv(to - from, PieceHeader.BLOCK_ROWS));
+      blockWords.reserveRows(count);
+      for (int word = 0; word < words.width; word++) {
+        System.arraycopy(words.columns[word], from, blockWords.columns[word], 0, count);
+      }
+      rows.clear();
+      rows.reserveRows(count);
+      packing.unpack(blockWords.columns, count, 0, rows.width, rows.columns);
+      rows.size = count;
+      writer.write(rows);
+    }
   }
 }

@@ -86,7 +86,10 @@ public final class ShuffleReader implements AutoCloseable {
   }
 
   private SortedBatches merge() throws IOException {
-    return BucketMerge.of(layout, pieces, spills, range.getPartition(), context);
+    int partition = range.getPartition();
+    BucketMerge quick =
+        BucketMerge.of(layout, pieces, piece -> spills.open(piece, partition), context);
+    return quick != null ? quick : spills.merge(pieces, partition);
   }
 
   private void advance(RangeScan scan, RecordCursor cursor) throws IOException {
@@ -126,7 +129,8 @@ public final class ShuffleReader implements AutoCloseable {
 
   private void checkAlone(Piece piece) throws IOException {
     try {
-      var merger = BucketMerge.of(layout, List.of(piece), spills, range.getPartition(), context);
+      PieceReader reader = spills.open(piece, range.getPartition());
+      var merger = new Merger(layout, List.of(reader));
       var scan = new RangeScan(layout, range, merger);
       var cursor = new RecordCursor(layout, merger.rows, self -> next(scan, self));
       while (cursor.next()) {

@@ -54,7 +54,10 @@ public final class ShuffleWriter {
             ? new KeySampler(layout, workload.getTask())
             : new Runs(layout, workload, memory, serials, context);
     // A sample's packed size is measured on whole batches, and smaller ones would overstate it.
-    long batchBytes = task.getSampleKeys() > 0 ? memory.batchBytes() : memory.dealtBytes();
+    long batchBytes =
+        task.getSampleKeys() > 0
+            ? memory.batchBytes()
+            : memory.batchBytes(result.router().sections());
     back =
         new RecordSink(
             layout,

@@ -58,13 +58,7 @@ final class Spills implements AutoCloseable {
           excess -= spilled.getLast().memoryBytes();
           used -= spilled.getLast().memoryBytes();
         }
-        waiting.add(
-            spill(
-                writer -> {
-                  var merger = new Merger(layout, spilled);
-                  merger.writeTo(writer, context::alive);
-                  return merger.header().rows();
-                }));
+        waiting.add(spill(new Merger(layout, spilled)));
       }
       context.alive();
     }
@@ -79,18 +73,14 @@ final class Spills implements AutoCloseable {
     return reader;
   }
 
-  /** Writes one piece, and returns how many records it has. */
-  interface Content {
-    long writeTo(PieceWriter writer) throws IOException;
-  }
-
-  Piece spill(Content content) throws IOException {
+  private Piece spill(Merger merger) throws IOException {
     byte[] key = new byte[KEY_BYTES];
     new SecureRandom().nextBytes(key);
     Path path = scratch.resolve("spill-" + written.size());
     written.add(path);
     try (RunFile run = new RunFile(layout, ID, key, path)) {
-      run.endSection(content.writeTo(run.pieces));
+      merger.writeTo(run.pieces, context::alive);
+      run.endSection(merger.header().rows());
       run.finish();
     }
     return new Piece(ObjectIndex.extent(ID, path, 0, 1), ByteString.copyFrom(key), 0);

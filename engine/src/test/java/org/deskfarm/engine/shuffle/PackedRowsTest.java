@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -13,10 +14,10 @@ class PackedRowsTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
-  void rowsWhoseRangesKeepGrowingComeBack() {
+  void rowsWhoseRangesKeepGrowingComeBackAndSortAsTheirWordsDo() {
     for (int trial = 0; trial < 300; trial++) {
       RecordLayout layout = numbers(random.nextInt(1, 6));
-      var buckets = new Buckets(layout, 1, trial % 5 == 0 ? 50_000 : 1 << 20);
+      var buckets = new Buckets(layout, 1, new MapMemory(trial % 5 == 0 ? 50_000 : 1 << 20, false));
       List<long[]> added = new ArrayList<>();
       long centre = new long[] {0, Long.MAX_VALUE, Long.MIN_VALUE, random.nextLong()}[trial % 4];
       for (int shift = 63; shift >= 0; shift -= random.nextInt(1, 80)) {
@@ -24,10 +25,17 @@ class PackedRowsTest {
         added.addAll(listed(batch.columns, layout.fields(), batch.size));
         buckets.add(batch, new long[batch.size]);
       }
-      var taken = new Rows(layout);
-      buckets.take(0, added.size(), 1, taken);
-      assertThat(listed(taken.columns, layout.fields(), taken.size))
-          .containsExactlyElementsOf(added);
+      RowPacking packing = Objects.requireNonNull(buckets.packing());
+      var words = new Rows(numbers(packing.words()));
+      buckets.take(0, added.size(), 1, words, new Rows(layout));
+      long[][] columns = new long[layout.fields()][words.size];
+      packing.unpack(words.columns, words.size, 0, layout.fields(), columns);
+
+      assertThat(listed(columns, layout.fields(), words.size)).containsExactlyElementsOf(added);
+      for (int row = 1; row < words.size; row++) {
+        assertThat(Integer.signum(words.compare(row, words, row - 1, 0, words.width)))
+            .isEqualTo(Integer.signum(Arrays.compare(added.get(row), added.get(row - 1))));
+      }
     }
   }
 
