@@ -39,6 +39,10 @@ final class LengthClasses {
    */
   private static final double WORTH_FITTING = 48;
 
+  // The classes go unquestioned for so many codes, unless the longest falls by more bits than this.
+  private static final int TRUSTED_CODES = 4096;
+  private static final int TRUSTED_WIDTHS = 5;
+
   // What the last call of choose found best.
   int classBits;
   long classes;
@@ -58,11 +62,17 @@ final class LengthClasses {
   private double fittedNeeded = Double.NaN;
   private double fittedWasted;
 
+  private int trusted;
+
+  /** The longest length that has a class. */
+  private int widest;
+
   private long[] selectors = {};
 
   /** Makes the next choice afresh. */
   void forget() {
     fittedNeeded = Double.NaN;
+    trusted = 0;
   }
 
   /**
@@ -70,6 +80,12 @@ final class LengthClasses {
    * returns the mean bits that they take.
    */
   double choose(long[] codes, int count, int sample, int width) {
+    // A map's pieces are much alike, and small ones would spend longer on this than on packing.
+    trusted -= count;
+    if (trusted > 0 && width <= widest && width >= widest - TRUSTED_WIDTHS) {
+      return fittedNeeded + fittedWasted;
+    }
+    trusted = TRUSTED_CODES;
     int sampled = countLengths(codes, count, Math.max(1, count / sample));
     double needed = (double) neededBits(width) / sampled;
     double slack = WORTH_FITTING / count;
@@ -173,7 +189,8 @@ final class LengthClasses {
   /** Ends the classes at a width, and fills the tables. Returns the bits that the sample takes. */
   private long spellOut(int width) {
     int last = (1 << classBits) - 1;
-    long longest = Math.max(width, longest(classes, last));
+    widest = Math.max(width, longest(classes, last));
+    long longest = widest;
     classes = (classes & ~(0xffL << (Byte.SIZE * last))) | longest << (Byte.SIZE * last);
     long bits = 0;
     for (int each = 0, length = 0; each <= last; each++) {
