@@ -15,15 +15,24 @@ import org.jspecify.annotations.Nullable;
 public final class NumberRows {
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
   private static final long LIMIT = Digits.WORD_LIMIT * Digits.WORD_LIMIT;
+  private static final int MOST_NUMBER_BYTES = Digits.MOST + 1;
   private static final byte FLAGS = Table.NO_QUOTES | Table.NO_QUOTED_ROWS;
 
   /** More than the table's header, or a column's size, kind and numeral, take. */
   private static final int PART_OVERHEAD = 32;
 
-  private static final long[] POWERS = new long[Digits.MOST + 1];
+  private static final int DIGITS_SHIFT = 56;
+
+  /**
+   * By a number's leading zeros: added to it, this gives its digits above {@link #DIGITS_SHIFT}.
+   */
+  private static final long[] TO_DIGITS = new long[Long.SIZE + 1];
 
   static {
-    Arrays.setAll(POWERS, exponent -> Math.powExact(10L, exponent));
+    for (int bits = 1; bits <= Bits.length(LIMIT); bits++) {
+      int fewest = Long.toString(1L << (bits - 1)).length();
+      TO_DIGITS[Long.SIZE - bits] = ((fewest + 1L) << DIGITS_SHIFT) - Math.powExact(10L, fewest);
+    }
   }
 
   private final ColumnCodec codec = new ColumnCodec();
@@ -36,7 +45,12 @@ public final class NumberRows {
 
   private ByteBuffer out = ByteBuffer.allocate(0);
   private long[] lineHashes = {};
+  private long[] digits = {};
   private int rows;
+
+  /** So many rows have their numbers counted in the text's length, and are in the digest. */
+  private int measured;
+
   private int textLength;
   private long linesDigest;
 
@@ -60,21 +74,21 @@ public final class NumberRows {
 
   /** Whether the table would still be within its limit, however long these lines' numbers are. */
   public boolean haveRoomFor(UnspelledText lines) {
-    return textLength + lines.length() + lines.count() * (Digits.MOST + 1) <= Table.MOST_TEXT_BYTES;
+    int most = lines.length() + lines.count() * MOST_NUMBER_BYTES;
+    int unmeasured = (rows - measured) * columns.length * MOST_NUMBER_BYTES;
+    return textLength + unmeasured + most <= Table.MOST_TEXT_BYTES
+        || textLength() + most <= Table.MOST_TEXT_BYTES;
   }
 
   /** Adds lines that fit. */
   public void add(UnspelledText lines) {
     int count = lines.count() / columns.length;
-    lineHashes = lineHashes.length < count ? new long[count] : lineHashes;
-    Arrays.fill(lineHashes, 0);
     for (int column = 0; column < columns.length; column++) {
       if (columns[column].length < rows + count) {
         columns[column] = Arrays.copyOf(columns[column], 2 * (rows + count));
       }
       addColumn(lines.numbers(), column, count);
     }
-    linesDigest += sumOfLines(count);
     textLength += lines.length();
     rows += count;
   }
@@ -84,17 +98,19 @@ public final class NumberRows {
   }
 
   public int textLength() {
+    measure();
     return textLength;
   }
 
   /** What {@link LineDigest} would make of the rows' text. */
   public long linesDigest() {
+    measure();
     return linesDigest;
   }
 
   /** Of the rows as they were added. */
   public long digest() {
-    long digest = mix(mix(mix(shape.delimiter, FLAGS), rows), textLength);
+    long digest = mix(mix(mix(shape.delimiter, FLAGS), rows), textLength());
     digest = mix(mix(digest, rows), rows - 1);
     for (int column = 0; column < columns.length; column++) {
       digest = mix(digest, shape.numerals[column], sums[column], sumsOfSums[column]);
@@ -135,6 +151,7 @@ public final class NumberRows {
     Arrays.fill(sums, 0);
     Arrays.fill(sumsOfSums, 0);
     rows = 0;
+    measured = 0;
     textLength = 0;
     linesDigest = 0;
   }
@@ -150,43 +167,69 @@ public final class NumberRows {
 
   private void addColumn(long[] numbers, int column, int count) {
     long[] into = columns[column];
-    int leastDigits = shape.numerals[column].leastDigits();
-    long padded = POWERS[leastDigits - 1];
     long sum = sums[column];
     long sumOfSums = sumsOfSums[column];
-    long gap = shape.gaps[column];
-    long moreIfNegative = LineDigest.extendGap(gap, '-') - gap;
-    long[] hashes = lineHashes;
-    long length = 0;
-    for (int i = 0, first = rows, width = columns.length; i < count; i++) {
-      long number = numbers[i * width + column];
-      into[first + i] = number;
+    for (int row = rows, end = rows + count, at = column; row < end; row++, at += columns.length) {
+      long number = numbers[at];
+      into[row] = number;
       sum += number;
       sumOfSums += sum;
-      long magnitude = Math.abs(number);
-      long digits = digits(Math.max(magnitude, padded));
-      long negative = number >> 63;
-      length += digits - negative;
-      hashes[i] =
-          LineDigest.extendLine(hashes[i], gap + (moreIfNegative & negative), magnitude, digits);
     }
     sums[column] = sum;
     sumsOfSums[column] = sumOfSums;
-    textLength += (int) length;
   }
 
-  private long sumOfLines(int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += LineDigest.finishLine(lineHashes[i]);
+  /** It waits until it must, since these loops use vectors, and gain from being long. */
+  private void measure() {
+    if (measured == rows) {
+      return;
+    } else if (digits.length < rows) {
+      digits = new long[columns[0].length];
+      lineHashes = new long[digits.length];
     }
-    return sum;
+    Arrays.fill(lineHashes, measured, rows, 0);
+    for (int column = 0; column < columns.length; column++) {
+      pad(columns[column], Math.powExact(10L, shape.numerals[column].leastDigits() - 1));
+      countDigits();
+      textLength += (int) extendLines(columns[column], shape.gaps[column]);
+    }
+    for (int row = measured; row < rows; row++) {
+      linesDigest += LineDigest.finishLine(lineHashes[row]);
+    }
+    measured = rows;
   }
 
-  /** 1233 / 4096 is just under the logarithm of two, so the guess is right or one too few. */
-  private static long digits(long positive) {
-    int guess = (Bits.length(positive) * 1233) >>> 12;
-    return guess + ((POWERS[guess] - 1 - positive) >>> 63);
+  /** Writes for each row a positive number with as many digits as it is spelled with. */
+  private void pad(long[] numbers, long least) {
+    long[] digits = this.digits;
+    for (int row = measured, end = rows; row < end; row++) {
+      long beyond = Math.abs(numbers[row]) - least;
+      digits[row] = least + (beyond & ~(beyond >> 63));
+    }
+  }
+
+  private void countDigits() {
+    long[] digits = this.digits;
+    for (int row = measured, end = rows; row < end; row++) {
+      digits[row] =
+          (digits[row] + TO_DIGITS[Long.numberOfLeadingZeros(digits[row])]) >>> DIGITS_SHIFT;
+    }
+  }
+
+  /** Returns the length of the numbers as they are spelled. */
+  private long extendLines(long[] numbers, long gap) {
+    long moreIfNegative = LineDigest.extendGap(gap, '-') - gap;
+    long[] digits = this.digits;
+    long[] hashes = lineHashes;
+    long length = 0;
+    for (int row = measured, end = rows; row < end; row++) {
+      long negative = numbers[row] >> 63;
+      length += digits[row] - negative;
+      hashes[row] =
+          LineDigest.extendLine(
+              hashes[row], gap + (moreIfNegative & negative), Math.abs(numbers[row]), digits[row]);
+    }
+    return length;
   }
 
   private void pack(int start, long[] values) {
