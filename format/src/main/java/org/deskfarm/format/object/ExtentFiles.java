@@ -13,6 +13,7 @@ import javax.crypto.SecretKey;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Extent;
+import org.jspecify.annotations.Nullable;
 
 /** Opens readers on any number of extents, which share a few open files. One serves one task. */
 public final class ExtentFiles implements Closeable {
@@ -21,8 +22,15 @@ public final class ExtentFiles implements Closeable {
   /** Linux cuts a request to fetch bytes short, at the disk's largest transfer. */
   private static final int MOST_CACHED_AT_ONCE = 1 << 20;
 
+  private static final int MOST_READ_WHOLE = 32 << 10;
+
   /** The least recently used comes first. */
   private final LinkedHashMap<String, FileChannel> open = new LinkedHashMap<>(16, 0.75f, true);
+
+  // The small extent that was read last, and its bytes.
+  private @Nullable Extent lastSmall;
+  private byte[] small = {};
+  private int smallLength;
 
   /** A reader of one of the sections that the extent covers. It works until {@link #close}. */
   public SectionReader open(Extent extent, byte[] key, int section) {
@@ -32,7 +40,9 @@ public final class ExtentFiles implements Closeable {
   /** With the object's own key. */
   public SectionReader open(Extent extent, SecretKey key, int section) {
     ByteSource source =
-        (position, into, offset, length) -> read(extent, position, into, offset, length);
+        extent.getLength() <= MOST_READ_WHOLE
+            ? (position, into, offset, length) -> readSmall(extent, position, into, offset, length)
+            : (position, into, offset, length) -> read(extent, position, into, offset, length);
     return new SectionReader(
         key, extent.getObject(), section, source, extent.getPosition(), extent.getLength());
   }
@@ -67,6 +77,22 @@ public final class ExtentFiles implements Closeable {
   private synchronized int read(Extent extent, long position, byte[] into, int offset, int length)
       throws IOException {
     return ByteSource.of(file(extent)).read(position, into, offset, length);
+  }
+
+  /** One call of the system serves both a frame's header and the frame. */
+  @SuppressWarnings("ReferenceEquality") // A reader keeps its extent.
+  private synchronized int readSmall(
+      Extent extent, long position, byte[] into, int offset, int length) throws IOException {
+    if (extent != lastSmall) {
+      lastSmall = null;
+      small = small.length == 0 ? new byte[MOST_READ_WHOLE] : small;
+      smallLength = read(extent, extent.getPosition(), small, 0, (int) extent.getLength());
+      lastSmall = extent;
+    }
+    int from = Math.toIntExact(position - extent.getPosition());
+    int count = Math.clamp(smallLength - from, 0, length);
+    System.arraycopy(small, from, into, offset, count);
+    return count;
   }
 
   private synchronized boolean isCached(Extent extent) throws IOException {

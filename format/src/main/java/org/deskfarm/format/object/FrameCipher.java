@@ -2,7 +2,6 @@ package org.deskfarm.format.object;
 
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
-import java.security.Provider;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
@@ -26,8 +25,8 @@ final class FrameCipher {
   FrameCipher() {
     try {
       cipher = NativeCrypto.aesGcm();
-      Provider provider = NativeCrypto.PROVIDER;
-      mac = provider == null ? Mac.getInstance(MAC) : Mac.getInstance(MAC, provider);
+      // For so few bytes the JDK's is quicker than a native call, and leaves nothing to finalize.
+      mac = Mac.getInstance(MAC);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-GCM or HMAC-SHA-256 is missing", e);
     }
