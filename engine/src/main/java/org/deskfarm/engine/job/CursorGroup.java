@@ -36,6 +36,14 @@ final class CursorGroup extends Group {
   private final TextViews texts;
   private Place place;
 
+  // Where fields are read: the cursor's records, or else the key, of which only so many can be.
+  private long[][] columns;
+  private int row;
+  private int readable;
+
+  /** The cursor has moved on to this row already. All up to it are of the group. */
+  private int lastRow;
+
   CursorGroup(LoadedJob job, RecordCursor cursor, TaskContext context) {
     this.cursor = cursor;
     this.context = context;
@@ -43,12 +51,15 @@ final class CursorGroup extends Group {
     keyFields = schema.groupFields();
     key = new Rows(job.layout());
     texts = new TextViews(schema.size());
+    columns = key.columns();
+    readable = keyFields;
     place = cursor.next() ? Place.AFTER_LAST : Place.AFTER_ALL;
   }
 
   /** Moves to the next group, past whatever the job left unread of this one. */
   boolean nextGroup() {
     while (place == Place.BEFORE_FIRST || place == Place.ON_RECORD) {
+      row = lastRow;
       next();
     }
     if (place == Place.AFTER_ALL) {
@@ -61,6 +72,16 @@ final class CursorGroup extends Group {
 
   @Override
   public boolean next() {
+    context.alive();
+    if (row < lastRow) {
+      row++;
+      return true;
+    }
+    return moveCursor();
+  }
+
+  private boolean moveCursor() {
+    leaveRecords();
     if (place == Place.ON_RECORD) {
       if (!cursor.next()) {
         place = Place.AFTER_ALL;
@@ -74,8 +95,21 @@ final class CursorGroup extends Group {
           "A group can be read only once, and next() was called again after it returned false."
               + " Keep what a second pass needs, or ask ended() before reading on.");
     }
-    context.alive();
-    return place == Place.ON_RECORD;
+    if (place != Place.ON_RECORD) {
+      return false;
+    }
+    columns = cursor.columns();
+    readable = columns.length;
+    row = cursor.row();
+    lastRow = cursor.skipInGroup();
+    return true;
+  }
+
+  private void leaveRecords() {
+    columns = key.columns();
+    readable = keyFields;
+    row = 0;
+    lastRow = 0;
   }
 
   @Override
@@ -85,20 +119,17 @@ final class CursorGroup extends Group {
 
   @Override
   protected long number(int field) {
-    if (place == Place.ON_RECORD) {
-      return cursor.number(field);
-    }
-    requireKey(field);
-    return key.cell(0, field);
+    requireReadable(field);
+    return columns[field][row];
   }
 
   @Override
   protected Text text(int field) {
-    if (place == Place.ON_RECORD && field >= keyFields) {
-      return texts.of(field, cursor.bytes(), cursor.offset(field), cursor.length(field));
+    if (field < keyFields) {
+      return texts.of(key, 0, field);
     }
-    requireKey(field);
-    return texts.of(key, 0, field);
+    long cell = number(field);
+    return texts.of(field, cursor.bytes(), Rows.offset(cell), Rows.length(cell));
   }
 
   boolean is(SplitGroup group) {
@@ -113,6 +144,7 @@ final class CursorGroup extends Group {
   /** The key, for a message. */
   String describeKey() {
     place = Place.AFTER_ALL;
+    leaveRecords();
     StringJoiner parts = new StringJoiner(", ", "(", ")");
     for (int index = 0; index < keyFields; index++) {
       parts.add(
@@ -128,8 +160,8 @@ final class CursorGroup extends Group {
     return parts.toString();
   }
 
-  private void requireKey(int field) {
-    if (field >= keyFields) {
+  private void requireReadable(int field) {
+    if (field >= readable) {
       throw new IllegalStateException(
           "Only the key can be read outside the loop 'while (group.next())'.");
     }

@@ -24,7 +24,7 @@ final class BucketMerge extends SortedBatches {
   /** A merger of fewer fits the cache. */
   static final int FEWEST_PIECES = 1_000;
 
-  private static final int BUCKETS = 256;
+  private static final int BUCKETS = Buckets.MOST_BUCKETS;
   private static final int SAMPLED_PIECES = 16;
   private static final int BATCH_CELLS = 48 << 10;
 
@@ -44,7 +44,8 @@ final class BucketMerge extends SortedBatches {
 
   private BucketMerge(RecordLayout layout, long memoryBytes) {
     super(layout);
-    buckets = new Buckets(layout, BUCKETS, new MapMemory(memoryBytes, false));
+    var memory = new MapMemory(memoryBytes, false);
+    buckets = new Buckets(layout, BUCKETS, Buckets.most(layout, memory), memory);
     splitters = new Rows(layout);
   }
 
@@ -70,7 +71,7 @@ final class BucketMerge extends SortedBatches {
     for (int i = 0; i < SAMPLED_PIECES; i++) {
       PieceReader piece = opener.open(pieces.get(i * pieces.size() / SAMPLED_PIECES));
       while (piece.hasMore()) {
-        piece.read(rows);
+        piece.read(rows, PieceHeader.BLOCK_ROWS);
         if (!fits(rows.size, context)) {
           return false;
         }
@@ -91,14 +92,14 @@ final class BucketMerge extends SortedBatches {
 
   private boolean fill(List<Piece> pieces, Opener opener, TaskContext context) throws IOException {
     int batchRows = BATCH_CELLS / rows.width;
-    rowBuckets = new long[batchRows + PieceHeader.LONGEST_STRIP];
+    rowBuckets = new long[batchRows + PieceHeader.BLOCK_ROWS];
     int dealtPieces = 0;
     for (Piece each : pieces) {
       PieceReader piece = opener.open(each);
       header = header == null ? piece.header : header.plus(piece.header);
       for (int bucket = 0; piece.hasMore(); ) {
         int from = rows.size;
-        piece.read(rows);
+        piece.read(rows, PieceHeader.BLOCK_ROWS);
         bucket = place(from, bucket);
         if (rows.size >= batchRows && !deal(context)) {
           return false;

@@ -2,6 +2,7 @@ package org.deskfarm.engine.shuffle;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.deskfarm.format.column.Bits;
@@ -13,10 +14,11 @@ import org.jspecify.annotations.Nullable;
  * so a record is sorted and encoded only once however many batches the map had.
  *
  * <p>A bucket is a queue of segments: the words of a {@link RowPacking}, and the text. The packed
- * columns are the fields, with lengths for texts, and then the low bits of the sections.
+ * columns are the fields, with lengths for texts, and then the low bits of the sections, which lead
+ * the words.
  */
 final class Buckets {
-  private static final int MOST_BUCKETS = 256;
+  static final int MOST_BUCKETS = 256;
   private static final int SEGMENT_ROWS = 1024;
   private static final int SEGMENT_TEXT_BYTES = 256 << 10;
   private static final byte[] NO_TEXT = {};
@@ -33,12 +35,14 @@ final class Buckets {
     final long[] words;
 
     final byte[] text;
+    final int textBytes;
 
     Segment(RowPacking packing, long[] words, int textBytes) {
       this.packing = packing;
       this.words = words;
       capacity = words.length / packing.words();
-      text = textBytes == 0 ? NO_TEXT : new byte[textBytes];
+      this.textBytes = textBytes;
+      text = textBytes == 0 ? NO_TEXT : new byte[textBytes + Rows.COPY_SLACK];
     }
 
     long bytes() {
@@ -55,6 +59,7 @@ final class Buckets {
   private final int sections;
   private final List<Deque<Segment>> segments = new ArrayList<>();
   private final int[] rowCounts;
+  private final int[] largestTexts;
   private final CountingSort byBucket = new CountingSort();
   private final Extremes extremes;
 
@@ -71,13 +76,11 @@ final class Buckets {
   private @Nullable RowPacking packing;
   private long bytes;
 
-  /** There are few enough buckets that a batch of this many rows gives each a fair segment. */
-  Buckets(RecordLayout layout, int sections, MapMemory memory) {
-    long batchRows = memory.batchBytes() / Long.BYTES / layout.fields();
+  Buckets(RecordLayout layout, int sections, int most, MapMemory memory) {
     this.sections = sections;
-    int wanted = Math.clamp(batchRows / 64, 1, MOST_BUCKETS);
-    shift = Bits.length(Math.ceilDiv(sections, wanted) - 1);
+    shift = Bits.length(Math.ceilDiv(sections, most) - 1);
     rowCounts = new int[((sections - 1) >>> shift) + 1];
+    largestTexts = new int[rowCounts.length];
     for (int bucket = 0; bucket < rowCounts.length; bucket++) {
       segments.add(new ArrayDeque<>());
     }
@@ -87,6 +90,22 @@ final class Buckets {
             && (long) count() * Pages.WORDS * Long.BYTES <= memory.heldBytes() / 16;
     columns = new long[layout.fields() + 1][0];
     extremes = new Extremes(columns.length, layout.keyFields());
+  }
+
+  /** Few enough buckets that a batch gives each a fair segment. */
+  static int most(RecordLayout layout, MapMemory memory) {
+    long batchRows = memory.batchBytes() / Long.BYTES / layout.fields();
+    return Math.clamp(batchRows / 64, 1, MOST_BUCKETS);
+  }
+
+  /** Describes the rows of some buckets. */
+  PieceHeader header(int partitions, int partition, int firstBucket, int end) {
+    var all = new PieceHeader(partitions, partition, 0, 0);
+    for (int bucket = firstBucket; bucket < end; bucket++) {
+      all =
+          all.plus(new PieceHeader(partitions, partition, rowCounts[bucket], largestTexts[bucket]));
+    }
+    return all;
   }
 
   int count() {
@@ -110,6 +129,7 @@ final class Buckets {
   void add(Rows rows, long[] rowSections) {
     if (bytes == 0) {
       extremes.clear();
+      Arrays.fill(largestTexts, 0);
     }
     moveDroppedLast(rowSections, rows.size);
     byBucket.sort(rowSections, rows.size, shift, count() + 1);
@@ -151,9 +171,9 @@ final class Buckets {
       Segment segment = segments.get(bucket).remove();
       bytes -= segment.bytes();
       append(segment, words);
-      texts.reserveText(segment.text.length);
-      System.arraycopy(segment.text, 0, texts.text, texts.textSize, segment.text.length);
-      texts.textSize += segment.text.length;
+      texts.reserveText(segment.textBytes);
+      System.arraycopy(segment.text, 0, texts.text, texts.textSize, segment.textBytes);
+      texts.textSize += segment.textBytes;
       if (paged) {
         Pages.giveBack(segment.words);
       }
@@ -171,10 +191,14 @@ final class Buckets {
       segment = new Segment(latest, Pages.take(), 0);
     } else {
       int most = Math.min(byBucket.end(bucket) - from, SEGMENT_ROWS);
-      int count = rows.rowsWithText(byBucket.order, from, most, SEGMENT_TEXT_BYTES);
-      segment =
-          new Segment(
-              latest, new long[count * latest.words()], textBytes(rows, from, from + count));
+      int count = 0;
+      int textBytes = 0;
+      for (; count < most && textBytes < SEGMENT_TEXT_BYTES; count++) {
+        int length = rows.textLength(byBucket.order[from + count]);
+        textBytes += length;
+        largestTexts[bucket] = Math.max(largestTexts[bucket], length);
+      }
+      segment = new Segment(latest, new long[count * latest.words()], textBytes);
     }
     segments.get(bucket).add(segment);
     bytes += segment.bytes();
@@ -211,14 +235,6 @@ final class Buckets {
     }
   }
 
-  private int textBytes(Rows rows, int from, int to) {
-    int total = 0;
-    for (int i = from; i < to && rows.textSize > 0; i++) {
-      total += rows.textLength(byBucket.order[i]);
-    }
-    return total;
-  }
-
   private void deal(long[] words, int word, List<Stretch> added) {
     for (int i = 0, from = 0; i < added.size(); i++) {
       Stretch next = added.get(i);
@@ -237,9 +253,10 @@ final class Buckets {
   private void packTexts(Rows rows, List<Stretch> added) {
     for (int i = 0, next = 0; i < added.size(); i++) {
       Segment segment = added.get(i).segment;
-      for (int at = 0, end = next + segment.rows; next < end; next++) {
-        at = rows.copyTexts(byBucket.order[next], segment.text, at);
+      for (int at = 0, row = next; at < segment.textBytes; row++) {
+        at = rows.copyTexts(byBucket.order[row], segment.text, at);
       }
+      next += segment.rows;
     }
   }
 

@@ -33,6 +33,22 @@ final class CountingSort {
     scatter(numbers, count, shift);
   }
 
+  /** For rows that are in order already. */
+  void findEnds(long[] numbers, int count, int keys) {
+    ends = ends.length < keys ? new int[keys] : ends;
+    for (int key = 0, low = 0; key < keys; key++) {
+      for (int high = count; low < high; ) {
+        int middle = (low + high) >>> 1;
+        if (numbers[middle] <= key) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      ends[key] = low;
+    }
+  }
+
   int start(int key) {
     return key == 0 ? 0 : ends[key - 1];
   }

@@ -26,6 +26,7 @@ final class KeySampler implements MapResult {
 
   private final RecordLayout layout;
   private final int wanted;
+  private final long batchBytes;
   private final Router router;
   private final GroupKey key;
   private final SplittableRandom random;
@@ -34,7 +35,8 @@ final class KeySampler implements MapResult {
       new PriorityQueue<>(Comparator.comparingDouble(Drawn::priority).reversed());
   private long packedBytes;
 
-  KeySampler(RecordLayout layout, Task task) {
+  KeySampler(RecordLayout layout, Task task, MapMemory memory) {
+    batchBytes = memory.batchBytes();
     this.layout = layout;
     wanted = task.getMap().getSampleKeys();
     Band all = Band.newBuilder().setRanges(task.getReducers()).build();
@@ -47,6 +49,12 @@ final class KeySampler implements MapResult {
   @Override
   public Router router() {
     return router;
+  }
+
+  /** The packed size is measured on whole batches, and small ones would overstate it. */
+  @Override
+  public long batchBytes() {
+    return batchBytes;
   }
 
   long packedBytes() {

@@ -11,8 +11,8 @@ record MapMemory(long bytes, boolean combines) {
 
   private static final long SMALL_BATCH_BYTES = 512 << 10;
 
-  /** Enough for each bucket's segment to be much larger than its objects. */
-  private static final long BATCH_BYTES_PER_SECTION = 8 << 10;
+  /** Enough for each bucket's share to be worth a call. */
+  private static final long BATCH_BYTES_PER_BUCKET = 8 << 10;
 
   /** Beyond these a larger sort or table gains little, and arrays near the limits of an int. */
   private static final long MOST_SORT_BYTES = 128 << 20;
@@ -23,9 +23,9 @@ record MapMemory(long bytes, boolean combines) {
     return Math.min(bytes / 16, MOST_BATCH_BYTES);
   }
 
-  /** With few sections to deal into, a batch can be small enough for a core's own cache. */
-  long batchBytes(int sections) {
-    return Math.min(batchBytes(), Math.max(SMALL_BATCH_BYTES, sections * BATCH_BYTES_PER_SECTION));
+  /** With few buckets to deal into, a batch can be small enough for a core's own cache. */
+  long batchBytes(int buckets) {
+    return Math.min(batchBytes(), Math.max(SMALL_BATCH_BYTES, buckets * BATCH_BYTES_PER_BUCKET));
   }
 
   long combiningBytes() {

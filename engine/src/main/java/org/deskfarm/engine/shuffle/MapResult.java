@@ -7,6 +7,9 @@ import org.deskfarm.format.wire.TaskOutput;
 interface MapResult {
   Router router();
 
+  /** The size of batch that suits it. */
+  long batchBytes();
+
   /** Takes a batch, with each row's section. The sums take in this batch, and none after it. */
   void add(Rows rows, long[] sections, SectionSums sums) throws IOException;
 

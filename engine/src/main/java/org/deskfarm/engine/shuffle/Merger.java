@@ -59,7 +59,7 @@ final class Merger extends SortedBatches {
     rows.reserveRows((int) Math.min(all.rows(), strips + batchRows + PieceHeader.LONGEST_STRIP));
     for (int place = 0; place < pieces.size(); place++) {
       if (this.pieces[place].hasMore()) {
-        this.pieces[place].read(rows);
+        this.pieces[place].read(rows, 0);
         if (this.pieces[place].hasMore()) {
           put(unfinished++, place, rows.size - 1, rows.prefix(rows.size - 1));
         }
@@ -108,14 +108,12 @@ final class Merger extends SortedBatches {
     return rows.size > 0;
   }
 
-  /** Writes all that is merged as one piece. */
+  /** Adds all that is merged to a piece. */
   void writeTo(PieceWriter writer, Runnable alive) throws IOException {
-    writer.start(header);
     while (nextBatch()) {
       writer.write(rows, order, 0, count);
       alive.run();
     }
-    writer.end(sealedHash());
   }
 
   private void dropBatch() {
@@ -133,7 +131,7 @@ final class Merger extends SortedBatches {
     long enoughText = (long) rows.textSize + Math.max(BATCH_TEXT_BYTES, rows.textSize / 2);
     while (unfinished > 0 && rows.size < enoughRows && rows.textSize < enoughText) {
       PieceReader piece = pieces[places[0]];
-      piece.read(rows);
+      piece.read(rows, 0);
       if (piece.hasMore()) {
         sink(0, places[0], rows.size - 1, rows.prefix(rows.size - 1));
       } else {

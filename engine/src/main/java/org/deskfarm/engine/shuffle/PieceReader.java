@@ -119,13 +119,19 @@ final class PieceReader {
     return sealedHash;
   }
 
-  /** Appends the next strip. */
-  void read(Rows rows) throws IOException {
+  /** Appends the next strip, and any more of its block that stay within so many rows. */
+  void read(Rows rows, int mostRows) throws IOException {
     try {
       if (rowsLeftInBlock == 0) {
         readBlockHeader(rows);
       }
-      readStrip(rows);
+      int from = rows.size;
+      do {
+        readStrip(rows);
+      } while (rowsLeftInBlock > 0
+          && rows.size - from + Math.min(stripRows, rowsLeftInBlock) <= mostRows
+          && rows.textFields.length == 0);
+      restore(rows, from);
     } catch (IndexOutOfBoundsException beyondTheFrame) {
       throw new MalformedException(CUT_SHORT);
     }
@@ -190,20 +196,32 @@ final class PieceReader {
     position = Bits.nextByte(bit);
     MalformedException.unless(position <= limit, CUT_SHORT);
     if (rows.textFields.length > 0) {
-      readTexts(rows, count);
-    }
-    partitioner.restore(rows, rows.size, rows.size + count, header.partition());
-    for (int i = 0; i < tables.length; i++) {
-      if ((tablesUsed >> i & 1) != 0) {
-        tables[i].decode(rows, rows.size, rows.size + count);
+      for (int field : rows.textFields) {
+        StripCodec.undo(columns, field, rows.columns[field], rows.size, rows.size + count);
       }
-    }
-    for (Prediction prediction : predictions) {
-      prediction.add(rows, rows.size, rows.size + count);
+      readTexts(rows, count);
     }
     rows.size += count;
     rowsLeftInBlock -= count;
     rowsLeft -= count;
+  }
+
+  /** Turns codes into numbers. These loops gain from being long, since they use vectors. */
+  private void restore(Rows rows, int from) {
+    for (int field = 0; field < rows.width; field++) {
+      if (!rows.isText[field]) {
+        StripCodec.undo(columns, field, rows.columns[field], from, rows.size);
+      }
+    }
+    partitioner.restore(rows, from, rows.size, header.partition());
+    for (int i = 0; i < tables.length; i++) {
+      if ((tablesUsed >> i & 1) != 0) {
+        tables[i].decode(rows, from, rows.size);
+      }
+    }
+    for (Prediction prediction : predictions) {
+      prediction.add(rows, from, rows.size);
+    }
   }
 
   private void readTexts(Rows rows, int count) throws IOException {

@@ -226,7 +226,7 @@ final class PieceWriter {
   }
 
   private void writeTexts(Rows block, int from, int to) throws IOException {
-    reserve(PieceHeader.STRIP_TEXT_BYTES);
+    reserve(PieceHeader.STRIP_TEXT_BYTES + Rows.COPY_SLACK);
     for (int row = from; row < to - 1; row++) {
       size = block.copyTexts(row, frame, size);
     }

@@ -32,6 +32,11 @@ public final class RecordCursor {
   private final long[] falls = new long[BLOCK_ROWS];
   private final long[] changes = new long[BLOCK_ROWS];
 
+  /** The rows of the block that start a group, and then its end. */
+  private final int[] starts = new int[BLOCK_ROWS + 1];
+
+  private int nextStart;
+
   private int[] order = {};
   private int position;
   private int end;
@@ -79,6 +84,27 @@ public final class RecordCursor {
     return changes[row] != 0;
   }
 
+  /**
+   * The records at hand, by field, which stay in these arrays until the cursor has passed them.
+   * With {@link #row} and {@link #skipInGroup}, it spares a caller two calls for each field.
+   */
+  public long[][] columns() {
+    return columns;
+  }
+
+  public int row() {
+    return row;
+  }
+
+  /** Moves to the last record of this group that is at hand, and returns its row. */
+  public int skipInGroup() {
+    while (starts[nextStart] <= row) {
+      nextStart++;
+    }
+    row = starts[nextStart] - 1;
+    return row;
+  }
+
   public long number(int field) {
     return columns[field][row];
   }
@@ -114,6 +140,7 @@ public final class RecordCursor {
         source, order, position, source.rowsWithText(order, position, most, BLOCK_TEXT_BYTES));
     position += block.size;
     compareNeighbours();
+    findStarts();
     lastKey.copyOf(block, block.size - 1, block.keyFields);
     hash += RowHash.sum(block, hashes);
     count += block.size;
@@ -143,6 +170,16 @@ public final class RecordCursor {
       changes[0] = 1;
     }
     inOrder &= Arrays.equals(falls, ZEROS);
+  }
+
+  private void findStarts() {
+    int found = 0;
+    for (int i = 1, size = block.size; i < size; i++) {
+      starts[found] = i;
+      found += (int) ((changes[i] | -changes[i]) >>> 63);
+    }
+    starts[found] = block.size;
+    nextStart = 0;
   }
 
   /** Puts for each row before a number that compares with zero as its text does with this row's. */

@@ -5,9 +5,9 @@ import java.util.List;
 import org.deskfarm.format.column.Bits;
 
 /**
- * Lays columns end to end in a few words for each row, the first column highest, so that rows sort
- * as their words do. Every loop here does the same to each row, so the compiler can use vectors,
- * and only the words have to be moved one by one.
+ * Lays columns end to end in a few words for each row, so that rows sort as their words do: by the
+ * last column, which is no field, and then by the others. Every loop here does the same to each
+ * row, so the compiler can use vectors, and only the words have to be moved one by one.
  */
 final class RowPacking {
   /** The bits of a column from {@code skipped} up, which lie in a word from {@code shift} up. */
@@ -33,6 +33,9 @@ final class RowPacking {
           smallest[column] < Long.MIN_VALUE + room ? Long.MIN_VALUE : smallest[column] - room;
       bases[column] = Math.min(base, Long.MAX_VALUE - span);
       limits[column] = bases[column] + span;
+    }
+    for (int i = 0; i < widths.length; i++) {
+      int column = Math.floorMod(i - 1, widths.length);
       add(column, widths[column]);
     }
   }

@@ -26,6 +26,11 @@ final class RowSorter {
   private static final int NUMBER_PASSES = 3;
   private static final int TEXT_PASSES = 4;
 
+  /** These part rows whose keys are spread evenly, as those of a small piece mostly are. */
+  private static final int SHORT_PASSES = 2;
+
+  private static final int LOOKED_AT = 128;
+
   /** Fewer rows than this are not dealt by their values, nor tell whether that pays. */
   private static final int FEWEST_DEALT = 512;
 
@@ -57,6 +62,12 @@ final class RowSorter {
   /** As the last large range had it. */
   private boolean tiesAreCommon = true;
 
+  /** Whether the last sort's rows would mostly have been parted by a short key. */
+  private boolean shortKeysServe;
+
+  /** Until its first range has been taken, the rows of the sort at hand. */
+  private int wholeCount;
+
   RowSorter(Rows rows) {
     this.rows = rows;
   }
@@ -71,6 +82,7 @@ final class RowSorter {
     }
     field = 0;
     textOffset = 0;
+    wholeCount = count;
     schedule(order, from, to);
     while (pendingSize > 0) {
       pendingSize -= 4;
@@ -96,10 +108,15 @@ final class RowSorter {
 
   private void sortRange(int[] order, int from, int to) {
     int count = to - from;
+    boolean isWhole = count == wholeCount;
+    wholeCount = 0;
     int positionBits = Bits.length(count - 1);
     System.arraycopy(order, from, unsorted, 0, count);
     int room = (rows.isText[field] ? TEXT_PASSES : NUMBER_PASSES) * RadixSort.MAX_DIGIT_BITS;
-    int keyBits = packKeys(count, Math.min(room, Long.SIZE - 1 - positionBits));
+    int shortRoom = SHORT_PASSES * RadixSort.digitBits(count);
+    boolean isShort = isWhole && shortKeysServe;
+    int keyBits =
+        packKeys(count, Math.min(isShort ? shortRoom : room, Long.SIZE - 1 - positionBits));
     if (keyBits == 0) {
       return;
     }
@@ -108,8 +125,15 @@ final class RowSorter {
     boolean wasDealt = mayDeal && tiesAreCommon && dealByFirstValue(count);
     long[] sorted = radix.sort(words, digits, count, positionBits, keyBits);
     reorder(sorted, count, (1 << positionBits) - 1, order, from);
+    if (isWhole) {
+      int looked = Math.min(count, LOOKED_AT);
+      int ignored = positionBits + Math.max(0, keyBits - shortRoom);
+      shortKeysServe = tiesIn(sorted, (count - looked) / 2, looked, ignored) <= looked / 4;
+    }
     if (mayDeal) {
-      tiesAreCommon = tiesIn(sorted, count / 2 - FEWEST_DEALT / 2, positionBits) > FEWEST_DEALT / 8;
+      tiesAreCommon =
+          tiesIn(sorted, count / 2 - FEWEST_DEALT / 2, FEWEST_DEALT, positionBits)
+              > FEWEST_DEALT / 8;
     }
     if (wasDealt) {
       scheduleDisorder(sorted, count, positionBits, order, from);
@@ -146,9 +170,9 @@ final class RowSorter {
     return taken > 0;
   }
 
-  private static int tiesIn(long[] sorted, int start, int positionBits) {
+  private static int tiesIn(long[] sorted, int start, int count, int positionBits) {
     int ties = 0;
-    for (int i = start + 1; i < start + FEWEST_DEALT; i++) {
+    for (int i = start + 1; i < start + count; i++) {
       ties += (int) ((((sorted[i] ^ sorted[i - 1]) >>> positionBits) - 1) >>> 63);
     }
     return ties;

@@ -10,6 +10,9 @@ import org.deskfarm.format.scan.Words;
 public final class Rows {
   private static final int STALE_TEXT_BYTES = 1 << 16;
 
+  /** {@link #copyTexts} may write so many bytes beyond the texts. */
+  static final int COPY_SLACK = 2 * Long.BYTES;
+
   final int width;
   final int keyFields;
   final boolean[] isText;
@@ -18,8 +21,8 @@ public final class Rows {
   final long[][] columns;
   int size;
 
-  /** Always has eight spare bytes after {@link #textSize}, so text can be read a word at a time. */
-  byte[] text = new byte[Long.BYTES];
+  /** Always has spare bytes after {@link #textSize}, so text can be read a word at a time. */
+  byte[] text = new byte[COPY_SLACK];
 
   int textSize;
 
@@ -44,6 +47,11 @@ public final class Rows {
 
   public long cell(int row, int field) {
     return columns[field][row];
+  }
+
+  /** By field. The outer array is always the same one. */
+  public long[][] columns() {
+    return columns;
   }
 
   public void setNumber(int row, int field, long value) {
@@ -115,6 +123,10 @@ public final class Rows {
     return spare;
   }
 
+  long bytes() {
+    return (long) size * width * Long.BYTES + textSize;
+  }
+
   int capacity() {
     return columns[0].length;
   }
@@ -130,7 +142,7 @@ public final class Rows {
   }
 
   void reserveText(int length) {
-    int needed = Math.addExact(textSize + Long.BYTES, length);
+    int needed = Math.addExact(textSize + COPY_SLACK, length);
     if (needed > text.length) {
       text = Arrays.copyOf(text, Math.max(needed, 2 * text.length));
     }
@@ -144,6 +156,18 @@ public final class Rows {
       gather(source.columns[field], order, from, count, columns[field]);
     }
     text = source.text;
+    size = count;
+  }
+
+  /** Becomes a stretch of the rows of {@code source}, and shares its text. */
+  void borrow(Rows source, int from, int count) {
+    size = 0;
+    reserveRows(count);
+    for (int field = 0; field < width; field++) {
+      System.arraycopy(source.columns[field], from, columns[field], 0, count);
+    }
+    text = source.text;
+    textSize = source.textSize;
     size = count;
   }
 
@@ -271,7 +295,13 @@ public final class Rows {
     int at = start;
     for (int field : textFields) {
       long cell = columns[field][row];
-      System.arraycopy(text, offset(cell), into, at, length(cell));
+      if (length(cell) <= COPY_SLACK) {
+        // Two words cost less than a call whose branches depend on the length.
+        Words.put(into, at, Words.at(text, offset(cell)));
+        Words.put(into, at + Long.BYTES, Words.at(text, offset(cell) + Long.BYTES));
+      } else {
+        System.arraycopy(text, offset(cell), into, at, length(cell));
+      }
       at += length(cell);
     }
     return at;

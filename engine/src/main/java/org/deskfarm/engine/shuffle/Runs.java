@@ -3,6 +3,7 @@ package org.deskfarm.engine.shuffle;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
@@ -22,6 +23,14 @@ final class Runs implements MapResult {
   /** For a map that kept nothing, and so has nothing to measure. */
   private static final int GUESSED_FIELD_BYTES = 4;
 
+  /**
+   * So many leave each small enough to be sorted in the cache. More would only slow the dealing.
+   */
+  private static final int BUCKETS_PER_SPLIT = 64;
+
+  /** Numbers are sorted packed, so more of them fit, and finding slices must repay itself. */
+  private static final int NUMBER_SLICES_PER_SPLIT = 8;
+
   private final RecordLayout layout;
   private final Task task;
   private final Path scratch;
@@ -30,6 +39,7 @@ final class Runs implements MapResult {
   private final TaskContext context;
   private final List<Band> bands;
   private final Router router;
+  private final Slices slices;
   private final Buckets buckets;
   private final List<MapOutput> written = new ArrayList<>();
 
@@ -50,7 +60,13 @@ final class Runs implements MapResult {
     scratch = Path.of(workload.getScratch());
     bands = task.getMap().getBandsList();
     router = new Router(layout, task.getReducers(), task.getMap().getBoundariesList(), bands);
-    buckets = new Buckets(layout, router.sections(), memory);
+    // A map with no input may emit any amount.
+    int splits =
+        task.getMap().getSplitsCount() == 0 ? Buckets.MOST_BUCKETS : task.getMap().getSplitsCount();
+    int most = Math.min(BUCKETS_PER_SPLIT * splits, Buckets.most(layout, memory));
+    int wanted = layout.hasText() ? most : Math.min(most, NUMBER_SLICES_PER_SPLIT * splits);
+    slices = new Slices(router.sections(), wanted);
+    buckets = new Buckets(layout, slices.count(), most, memory);
   }
 
   @Override
@@ -59,8 +75,23 @@ final class Runs implements MapResult {
   }
 
   @Override
+  public long batchBytes() {
+    return memory.batchBytes(buckets.count());
+  }
+
+  @Override
   public void add(Rows rows, long[] sections, SectionSums sums) throws IOException {
-    buckets.add(rows, sections);
+    int fair = (int) Math.max(1, 2 * batchBytes() * rows.size / rows.bytes());
+    if (rows.size <= fair) {
+      deal(rows, sections);
+    } else {
+      // What a combiner hands on is far larger than the cache.
+      var some = new Rows(layout);
+      for (int from = 0; from < rows.size; from += fair) {
+        some.borrow(rows, from, Math.min(fair, rows.size - from));
+        deal(some, Arrays.copyOfRange(sections, from, from + some.size));
+      }
+    }
     if (buckets.bytes() >= memory.heldBytes()) {
       writeRuns(sums, RowHash.finish(RowHash.SEED - written.size() - 1));
     }
@@ -76,9 +107,14 @@ final class Runs implements MapResult {
     output.addAllRuns(written).setEmittedBytes(Math.round(bytes + perRecord * sums.dropped()));
   }
 
+  private void deal(Rows rows, long[] sections) {
+    slices.refine(rows, sections);
+    buckets.add(rows, sections);
+  }
+
   /** The salt keeps an empty run's digest from being zero, so that leaving it out shows. */
   private void writeRuns(SectionSums sums, long salt) throws IOException {
-    var sorter = new SectionSorter(layout, router, buckets, memory.sortBytes(), context);
+    var sorter = new SectionSorter(layout, router, slices, buckets, memory.sortBytes(), context);
     List<SerialEncoder> encoders = serials.takeEncoders();
     int section = 0;
     for (Band band : bands) {

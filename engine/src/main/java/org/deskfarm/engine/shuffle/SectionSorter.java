@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class SectionSorter {
   private final RecordLayout layout;
   private final Router router;
+  private final Slices slices;
   private final Buckets buckets;
   private final TaskContext context;
   private final int mostRows;
@@ -39,9 +40,15 @@ final class SectionSorter {
   private final List<List<PieceReader>> parts = new ArrayList<>();
 
   SectionSorter(
-      RecordLayout layout, Router router, Buckets buckets, long memoryBytes, TaskContext context) {
+      RecordLayout layout,
+      Router router,
+      Slices slices,
+      Buckets buckets,
+      long memoryBytes,
+      TaskContext context) {
     this.layout = layout;
     this.router = router;
+    this.slices = slices;
     this.buckets = buckets;
     this.context = context;
     packing = buckets.packing();
@@ -61,30 +68,55 @@ final class SectionSorter {
 
   /** Writes a section, which must follow the last, and whose hashes must add up to this sum. */
   void write(int section, long hash, RunFile run) throws IOException {
-    if (section >>> buckets.shift != bucket) {
-      load(section >>> buckets.shift);
-    }
-    int index = section - (bucket << buckets.shift);
-    long records;
-    if (parts.isEmpty()) {
-      records = writeSorted(index, run.pieces);
-      run.pieces.end(hash);
-    } else {
-      var merger = new Merger(layout, parts.set(index, List.of()));
-      merger.writeTo(run.pieces, context::alive);
-      if (merger.sealedHash() != hash) {
-        throw ShuffleFaults.corruption("Records changed between being emitted and being sorted");
+    int first = section * slices.perSection;
+    int end = first + slices.perSection;
+    int partition = router.partition(section);
+    PieceHeader header =
+        buckets.shift == 0
+            ? buckets.header(router.partitions(), partition, first, end)
+            : loadedHeader(partition, find(first));
+    run.pieces.start(header);
+    for (int slice = first; slice < end; slice++) {
+      int index = find(slice);
+      if (parts.isEmpty()) {
+        writeSorted(index, run.pieces);
+      } else {
+        new Merger(layout, parts.set(index, List.of())).writeTo(run.pieces, context::alive);
       }
-      records = merger.header().rows();
+      context.alive();
     }
-    run.endSection(records);
-    context.alive();
+    run.pieces.end(hash);
+    run.endSection(header.rows());
+  }
+
+  /** Loads a slice's bucket, and returns its place there. */
+  private int find(int slice) throws IOException {
+    if (slice >>> buckets.shift != bucket) {
+      load(slice >>> buckets.shift);
+    }
+    return slice - (bucket << buckets.shift);
+  }
+
+  private PieceHeader loadedHeader(int partition, int index) {
+    if (parts.isEmpty()) {
+      return header(router.partitions(), partition, index);
+    }
+    var all = new PieceHeader(router.partitions(), partition, 0, 0);
+    for (PieceReader part : parts.get(index)) {
+      all = all.plus(part.header);
+    }
+    return all;
+  }
+
+  private PieceHeader header(int partitions, int partition, int index) {
+    return PieceHeader.of(
+        partitions, partition, rows, bySection.order, bySection.start(index), bySection.end(index));
   }
 
   private void load(int next) throws IOException {
     bucket = next;
     parts.clear();
-    int sections = Math.min(1 << buckets.shift, router.sections() - (bucket << buckets.shift));
+    int sections = Math.min(1 << buckets.shift, slices.count() - (bucket << buckets.shift));
     take(sections);
     if (!buckets.isEmpty(bucket)) {
       for (int index = 0; index < sections; index++) {
@@ -100,35 +132,51 @@ final class SectionSorter {
   private void take(int sections) {
     try {
       buckets.take(bucket, mostRows, mostTextBytes, words, rows);
-      unpack();
-      bySection.sort(rowSections, words.size, 0, sections);
+      if (layout.hasText()) {
+        sortRows(sections);
+      } else {
+        sortWords(sections);
+      }
     } catch (IndexOutOfBoundsException e) {
       throw ShuffleFaults.corruption("Records that were held in memory can't be unpacked");
     }
+  }
+
+  private void sortRows(int sections) {
+    rows.reserveRows(words.size);
+    unpack(0);
+    int textSize = rows.textSize;
+    rows.textSize = 0;
+    rows.placeTexts(words.size);
+    rows.textSize = textSize;
+    rows.size = words.size;
+    bySection.sort(rowSections, words.size, 0, sections);
     for (int index = 0; index < sections; index++) {
       sorter.sort(bySection.order, bySection.start(index), bySection.end(index));
     }
-    (layout.hasText() ? rows : words).arrange(bySection.order);
+    rows.arrange(bySection.order);
   }
 
-  /** Unpacks the sections, and with text the rows. */
-  private void unpack() {
+  /** The words start with the section, so one sort serves all the sections. */
+  private void sortWords(int sections) {
+    bySection.sort(words.columns[0], words.size, 0, 1);
+    sorter.sort(bySection.order, 0, words.size);
+    words.arrange(bySection.order);
+    if (sections > 1) {
+      unpack(rows.width);
+      bySection.findEnds(rowSections, words.size, sections);
+    }
+  }
+
+  /** Unpacks the fields from one on, and the sections. */
+  private void unpack(int firstField) {
     if (rowSections.length < words.size) {
       rowSections = new long[words.capacity()];
     }
-    rows.reserveRows(layout.hasText() ? words.size : 0);
     long[][] columns = Arrays.copyOf(rows.columns, rows.width + 1);
     columns[rows.width] = rowSections;
     if (packing != null) {
-      packing.unpack(
-          words.columns, words.size, layout.hasText() ? 0 : rows.width, columns.length, columns);
-    }
-    if (layout.hasText()) {
-      int textSize = rows.textSize;
-      rows.textSize = 0;
-      rows.placeTexts(words.size);
-      rows.textSize = textSize;
-      rows.size = words.size;
+      packing.unpack(words.columns, words.size, firstField, columns.length, columns);
     }
   }
 
@@ -139,7 +187,8 @@ final class SectionSorter {
             layout,
             (bytes, from, length) -> frames.add(Arrays.copyOfRange(bytes, from, from + length)));
     for (int index = 0; index < parts.size(); index++) {
-      if (parts.get(index).isEmpty() || bySection.start(index) < bySection.end(index)) {
+      if (bySection.start(index) < bySection.end(index)) {
+        writer.start(header(1, 0, index));
         writeSorted(index, writer);
         // The parts are checked together, when they are merged.
         writer.end(writer.hash());
@@ -149,17 +198,14 @@ final class SectionSorter {
     }
   }
 
-  private int writeSorted(int index, PieceWriter writer) throws IOException {
+  private void writeSorted(int index, PieceWriter writer) throws IOException {
     int from = bySection.start(index);
     int to = bySection.end(index);
-    int partition = router.partition((bucket << buckets.shift) + index);
-    writer.start(PieceHeader.of(router.partitions(), partition, rows, bySection.order, from, to));
     if (layout.hasText()) {
       writer.write(rows, bySection.order, from, to);
     } else if (packing != null) {
       writeWords(packing, from, to, writer);
     }
-    return to - from;
   }
 
   private void writeWords(RowPacking packing, int start, int to, PieceWriter writer)

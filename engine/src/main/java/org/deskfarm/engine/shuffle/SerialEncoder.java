@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds values' codes in a {@link SerialTable}. Splits' values may interleave, as the ids of
- * writers that take turns do. So they are looked up by their position when ordered by remainder
- * first, in which each split's lie side by side.
+ * writers that take turns do. So they are looked up by a position, in which each split's lie side
+ * by side: the value divided by the stride, as the arithmetic of 64 bits has it.
  */
 final class SerialEncoder {
   record Stretch(long smallest, long largest) {}
@@ -23,8 +23,12 @@ final class SerialEncoder {
 
   final SerialTable table;
   private final long least;
-  private final long stride;
-  private final long perRemainder;
+
+  // The stride is an odd number, which has an inverse, times a power of two.
+  private final long odd;
+  private final long inverse;
+  private final int twos;
+
   private final int plainBits;
   private final int codeBits;
 
@@ -33,10 +37,13 @@ final class SerialEncoder {
   private final long[] lasts;
   private final long[] firstCodes;
 
+  private final int[] found = new int[PieceHeader.BLOCK_ROWS];
+
   private SerialEncoder(int field, long stride, List<Stretch> ofSplits, Stretch all) {
-    this.stride = stride;
     least = all.smallest;
-    perRemainder = (all.largest - least) / stride + 1;
+    twos = Long.numberOfTrailingZeros(stride);
+    odd = stride >>> twos;
+    inverse = inverse(odd);
     plainBits = Bits.length(all.largest - least);
     List<Stretch> positions = joinedPositions(ofSplits);
     firsts = positions.stream().mapToLong(Stretch::smallest).toArray();
@@ -83,24 +90,19 @@ final class SerialEncoder {
   /** Returns false if a value has no code, as after a fold. */
   boolean encode(Rows block, long[] codes) {
     long[] values = block.columns[table.field];
-    long outside = 0;
-    long span = perRemainder * stride - 1;
     for (int row = 0; row < block.size; row++) {
-      outside |= (values[row] - least) | (span - (values[row] - least));
       codes[row] = position(values[row]);
     }
-    return outside >= 0 && lookUp(codes, block.size);
+    return lookUp(codes, block.size);
   }
 
-  /** No branch depends on a position. */
   private boolean lookUp(long[] positions, int count) {
+    Arrays.fill(found, 0, count, 0);
+    Search.narrow(firsts, firsts.length, positions, 0, count, found);
     long outside = 0;
     for (int row = 0; row < count; row++) {
       long position = positions[row];
-      int at = 0;
-      for (int left = firsts.length; left > 1; left -= left >>> 1) {
-        at += (left >>> 1) & (int) ((firsts[at + (left >>> 1)] - position - 1) >> 63);
-      }
+      int at = found[row];
       outside |= (position - firsts[at]) | (lasts[at] - position);
       positions[row] = firstCodes[at] + position - firsts[at];
     }
@@ -108,12 +110,22 @@ final class SerialEncoder {
   }
 
   private long position(long value) {
-    long quotient = (value - least) / stride;
-    return (value - least - quotient * stride) * perRemainder + quotient;
+    return Long.rotateRight((value - least) * inverse, twos);
   }
 
   private long value(long position) {
-    return least + position % perRemainder * stride + position / perRemainder;
+    return least + Long.rotateLeft(position, twos) * odd;
+  }
+
+  /**
+   * By Newton's method. An odd number is its own inverse in three bits, and each step doubles that.
+   */
+  private static long inverse(long odd) {
+    long inverse = odd;
+    for (int bits = 3; bits < Long.SIZE; bits *= 2) {
+      inverse *= 2 - odd * inverse;
+    }
+    return inverse;
   }
 
   private List<Stretch> joinedPositions(List<Stretch> ofSplits) {

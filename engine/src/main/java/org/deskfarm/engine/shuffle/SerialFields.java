@@ -2,6 +2,7 @@ package org.deskfarm.engine.shuffle;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.format.column.Sums;
 
 /**
  * Follows the values that rise as a map goes through its input, such as ids and times. Each split's
@@ -10,6 +11,9 @@ import java.util.List;
 final class SerialFields {
   /** A field is followed if it hasn't fallen within a split in the map's first so many records. */
   private static final int TRIAL_ROWS = 256;
+
+  /** After the trial, so many rows of each batch are looked at one by one. */
+  private static final int LOOKED_AT = 4;
 
   private static final class Field {
     final int number;
@@ -24,27 +28,34 @@ final class SerialFields {
       this.number = number;
     }
 
-    /** Returns whether the values fell anywhere. */
-    boolean follow(long[] values, int from, int to, boolean startsSplit) {
+    /**
+     * Returns whether the values fell in the first so many steps, which alone tell the stride. If
+     * they mislead, some blocks will have no codes.
+     */
+    boolean follow(long[] values, int from, int to, int looked, boolean startsSplit) {
       long previous = startsSplit ? values[from] : last;
       var stretch =
           startsSplit ? new SerialEncoder.Stretch(previous, previous) : stretches.removeLast();
-      long smallest = stretch.smallest();
-      long largest = stretch.largest();
       long steps = 0;
-      for (int row = from; row < to; row++) {
+      for (int row = from; row < Math.min(to, from + looked); row++) {
         long step = values[row] - previous;
         previous = values[row];
-        smallest = Math.min(smallest, previous);
-        largest = Math.max(largest, previous);
         steps |= step;
-        if (step != stride && stride != 1) {
-          stride = divisor(Math.abs(step), stride);
-        }
+        takeStep(step);
       }
-      last = previous;
+      last = values[to - 1];
+      long smallest = Math.min(stretch.smallest(), Sums.smallest(values, from, to));
+      long largest = Math.max(stretch.largest(), Sums.largest(values, from, to));
+      takeStep(previous - smallest);
+      takeStep(largest - previous);
       stretches.add(new SerialEncoder.Stretch(smallest, largest));
       return steps < 0;
+    }
+
+    private void takeStep(long step) {
+      if (step != stride && stride != 1) {
+        stride = divisor(Math.abs(step), stride);
+      }
     }
 
     private static long divisor(long one, long other) {
@@ -70,9 +81,11 @@ final class SerialFields {
     if (from == to) {
       return;
     }
+    int looked = seen < TRIAL_ROWS ? to - from : LOOKED_AT;
     for (int i = fields.size() - 1; i >= 0; i--) {
       Field field = fields.get(i);
-      if (field.follow(rows.columns[field.number], from, to, startsSplit) && seen < TRIAL_ROWS) {
+      if (field.follow(rows.columns[field.number], from, to, looked, startsSplit)
+          && seen < TRIAL_ROWS) {
         fields.remove(i);
       }
     }

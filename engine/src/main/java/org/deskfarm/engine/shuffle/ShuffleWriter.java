@@ -51,18 +51,13 @@ public final class ShuffleWriter {
     var serials = new SerialFields(layout);
     result =
         task.getSampleKeys() > 0
-            ? new KeySampler(layout, workload.getTask())
+            ? new KeySampler(layout, workload.getTask(), memory)
             : new Runs(layout, workload, memory, serials, context);
-    // A sample's packed size is measured on whole batches, and smaller ones would overstate it.
-    long batchBytes =
-        task.getSampleKeys() > 0
-            ? memory.batchBytes()
-            : memory.batchBytes(result.router().sections());
     back =
         new RecordSink(
             layout,
             result.router(),
-            new RecordSink.Limits(batchBytes, memory.combiningBytes()),
+            new RecordSink.Limits(result.batchBytes(), memory.combiningBytes()),
             serials,
             fold == null ? null : fold.andThen(this::guarded),
             this::pass);

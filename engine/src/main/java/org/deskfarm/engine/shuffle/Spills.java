@@ -79,7 +79,9 @@ final class Spills implements AutoCloseable {
     Path path = scratch.resolve("spill-" + written.size());
     written.add(path);
     try (RunFile run = new RunFile(layout, ID, key, path)) {
+      run.pieces.start(merger.header());
       merger.writeTo(run.pieces, context::alive);
+      run.pieces.end(merger.sealedHash());
       run.endSection(merger.header().rows());
       run.finish();
     }

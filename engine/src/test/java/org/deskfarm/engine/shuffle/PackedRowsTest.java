@@ -17,7 +17,8 @@ class PackedRowsTest {
   void rowsWhoseRangesKeepGrowingComeBackAndSortAsTheirWordsDo() {
     for (int trial = 0; trial < 300; trial++) {
       RecordLayout layout = numbers(random.nextInt(1, 6));
-      var buckets = new Buckets(layout, 1, new MapMemory(trial % 5 == 0 ? 50_000 : 1 << 20, false));
+      var buckets =
+          new Buckets(layout, 1, 1, new MapMemory(trial % 5 == 0 ? 50_000 : 1 << 20, false));
       List<long[]> added = new ArrayList<>();
       long centre = new long[] {0, Long.MAX_VALUE, Long.MIN_VALUE, random.nextLong()}[trial % 4];
       for (int shift = 63; shift >= 0; shift -= random.nextInt(1, 80)) {

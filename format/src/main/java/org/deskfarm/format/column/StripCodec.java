@@ -90,7 +90,7 @@ public final class StripCodec {
     return at + 2 + baseLength + classes(packing);
   }
 
-  /** Decodes a column's next strip into {@code values}, from one position up to another. */
+  /** Unpacks a column's next strip, from one position up to another, for {@link #undo}. */
   public static int read(
       byte[] in, int bit, long[] states, int column, long[] values, int from, int to) {
     int header = (int) states[STATE_WORDS * column];
@@ -98,20 +98,17 @@ public final class StripCodec {
     int transform = header & Transform.NEAR_PREVIOUS;
     int packing = header >>> PACKING_SHIFT;
     long added = Transform.added(transform, base);
-    int end =
-        packing <= BY_CLASS
-            ? Bits.read(in, bit, packing, added, values, from, to)
-            : LengthClasses.read(
-                packing - BY_CLASS,
-                states[STATE_WORDS * column + 2],
-                in,
-                bit,
-                added,
-                values,
-                from,
-                to);
-    states[STATE_WORDS * column + 1] = Transform.undo(transform, base, values, from, to);
-    return end;
+    return packing <= BY_CLASS
+        ? Bits.read(in, bit, packing, added, values, from, to)
+        : LengthClasses.read(
+            packing - BY_CLASS, states[STATE_WORDS * column + 2], in, bit, added, values, from, to);
+  }
+
+  /** Turns what {@link #read} has given since the last call into values. */
+  public static void undo(long[] states, int column, long[] values, int from, int to) {
+    int transform = (int) states[STATE_WORDS * column] & Transform.NEAR_PREVIOUS;
+    int base = STATE_WORDS * column + 1;
+    states[base] = Transform.undo(transform, states[base], values, from, to);
   }
 
   /** Leaves out the transform for rising values, which is of no use for a block that falls once. */

@@ -1,7 +1,7 @@
 package org.deskfarm.format.column;
 
 /**
- * Reduces the start of an array to one number. The JIT compiler gives vectors only to a loop that
+ * Reduces a stretch of an array to one number. The JIT compiler gives vectors only to a loop that
  * does more than reduce, so each of these does a little to each value first.
  */
 public final class Sums {
@@ -18,19 +18,27 @@ public final class Sums {
 
   /** {@code Long.MAX_VALUE} if there are none. */
   public static long smallest(long[] values, int count) {
-    return ~largest(values, count, -1);
+    return smallest(values, 0, count);
+  }
+
+  public static long smallest(long[] values, int from, int to) {
+    return ~largest(values, from, to, -1);
   }
 
   /** {@code Long.MIN_VALUE} if there are none. */
   public static long largest(long[] values, int count) {
-    return largest(values, count, 0);
+    return largest(values, 0, count);
   }
 
-  private static long largest(long[] values, int count, long flip) {
+  public static long largest(long[] values, int from, int to) {
+    return largest(values, from, to, 0);
+  }
+
+  private static long largest(long[] values, int from, int to, long flip) {
     // The compiler can't tell that it is.
     long zero = flip ^ (flip >> 1);
     long largest = Long.MIN_VALUE;
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < to; i++) {
       largest = Math.max(largest, (values[i] ^ flip) + zero);
     }
     return largest;

@@ -51,6 +51,7 @@ class StripCodecTest {
     for (int from = 0; from < count; from += strip) {
       bit =
           StripCodec.read(bytes, bit + gap, state, 0, decoded, from, Math.min(from + strip, count));
+      StripCodec.undo(state, 0, decoded, from, Math.min(from + strip, count));
     }
     assertThat(decoded).isEqualTo(values);
     assertThat(bit).isEqualTo(written);
