@@ -98,7 +98,7 @@ final class SerialEncoder {
 
   private boolean lookUp(long[] positions, int count) {
     Arrays.fill(found, 0, count, 0);
-    Search.narrow(firsts, firsts.length, positions, 0, count, found);
+    BatchSearch.narrow(firsts, firsts.length, positions, 0, count, found);
     long outside = 0;
     for (int row = 0; row < count; row++) {
       long position = positions[row];

@@ -49,7 +49,7 @@ final class Slices {
     for (int row = 0; row < rows.size; row++) {
       places[row] = (int) rowSections[row] * perSection;
     }
-    Search.narrow(limits, perSection, digits, 0, rows.size, places);
+    BatchSearch.narrow(limits, perSection, digits, 0, rows.size, places);
     for (int row = 0; row < rows.size; row++) {
       rowSections[row] = Math.min(places[row], count());
     }

@@ -4,8 +4,8 @@ package org.deskfarm.engine.shuffle;
  * Many binary searches at once. Each step is a loop over all the keys, in which no branch depends
  * on a key, and no search waits for another.
  */
-final class Search {
-  private Search() {}
+final class BatchSearch {
+  private BatchSearch() {}
 
   /**
    * Moves each key's place on to the last of so many limits from there that is not above the key.
