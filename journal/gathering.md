@@ -1,5 +1,7 @@
 # Gathering: a shared feed, and no merge before the reduce
 
+The feed has since given way to [lists that depots keep](depots-list-runs.md).
+
 ## Problem
 
 In release 0.1.0 each gatherer asked the leader where outputs were, and asked again for those that it had failed to get. Offices of 100 or more ran other code for this than

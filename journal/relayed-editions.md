@@ -1,5 +1,7 @@
 # Relayed editions
 
+The feed has since given way to [lists that depots keep](depots-list-runs.md).
+
 ## Problem
 
 Every reader of a band got every edition of [its feed](gathering.md#the-feed) from the leader. Readers and runs both grow with the office, so the leader's bytes grew with its square.

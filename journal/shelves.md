@@ -53,27 +53,39 @@ Waves on 60 real peers gave right answers, with no map run again, through an exo
 **A flaw that was found by reading,** after the first version: an untried successor seemed quicker than any depot that took over a second. Overload would have scattered
 runs over all peers, and each reader would have connected to each. A successor now counts as no quicker than the slowest depot.
 
-## Open: a new leader chooses other depots
+## A new leader keeps the depots
 
 On 4,000 real peers, with leases too, a calm job took 27.6 s and made 24,000 new connections. **With its leader killed it took 45.4 s and made 207,000.**
-The cause has not been traced, and new homes may share in it. By reading, this design has a gap there. The old one preferred peers that already held many runs. This one
-relies on every leader ranking the machines alike, which holds only once all peers have joined, and `DepotsTest` tries only that case. A new leader books depots at its first order,
-from whichever peers of each machine have come, and then replaces the writers' good lists.
+The design relied on every leader ranking the machines alike, which holds only once all peers have joined, and `DepotsTest` tried only that case. In a new test peers greet the successor in a random order.
+It then gave 30 ranges to the 7 to 14 homes that came first.
 
-The likely cure is for writers to name their depots when they join, and for the booking to adopt them. A smaller one is to send no lists for an inherited job until the roster
-has settled, and to prefer the peer of each machine that holds most runs.
+The log now has each floor's depots, each writer's turn and the homes, as changes twice a second. A new leader keeps a place for a peer that was present when the last one fell, until it is sure who is there.
 
-## Not built: shelves that heal themselves, and readers with no feed
+| Option or finding | |
+|---|---|
+| Writers name their depots as they join | It needs no record, but the first orders go out before most have joined |
+| A writer's turn from a hash of its name | It needs no record either, but 2,000 writers then load 1,000 pairs unevenly, by a third |
+| Waiting only for peers that the log has as present | The leader itself [logged them as gone](depots-list-runs.md#a-flaw-that-the-old-feed-had) within 0.4 s. It goes by the log as it found it |
+| Waiting for a home under every leader afresh | With reigns of 1.5 s a sleeper's range never moved. Once the maps are dealt, its absence is logged |
 
-A lost run is still noticed and copied by the leader. In the simulator's storms about one loss a second goes on to the end of the job. Each costs 2 to 6 s, and every
-range that has a new home waits for it. So the reduces take 16 to 22 s, where a calm job's take 6.5. These steps would land one by one, all behind `RunExchange`:
+What this gains on real machines has not been measured here: the simulator charges nothing for a connection.
 
-1. **Holders learn their shelf.** `WriteObject` carries the shelf's id, its holders and the writer's list. A holder keeps that in memory, and forgets it with the job's delete orders.
-2. **They watch each other.** The bulk connections along a chain already ping while a stream is open, so a holder keeps one idle stream to each other holder. A closed one
-   tells of a crash at once, and silence tells of a sleeper in 1.25 s. A depot has about 20 such neighbours.
-3. **The first survivor copies the shelf** to the next depot of the list, with `announce` set, as `CopySender` does. The leader logs it as any acquired copy, or orders it
-   deleted if its map lost. `RedundancyMonitor` must give runs a second's grace, or both will copy, and `LostOutputs` needs no change. The leader's renewal stays as the fallback.
-4. **Only then drop the feed.** A home asks each depot for its ranges of all that is new, and a reduce's order names the winners. This needs the band's depots
-   in the log, or a new leader must hear them from the homes.
+A list is now rebuilt only when a depot has changed, which was 3 to 7% of the leader's thread, and writers that only hold leases get corrections too.
+Writers were told that a lopsided floor had one switch, so that its few other PCs wouldn't take a copy of everything. That put three copies on one switch where there was a choice, and is gone.
+A modelled job on 48 PCs and 2 had taken 76 s without it and 42 with it, so such a floor is slower again.
 
-Do 3 in the model first (`lab/pc`), and judge it on 15 storms or more. Output parts of reduces still ask the leader where to go, since they must suit floors and habits.
+## The bytes across the trunk
+
+The same 4,000 peers sent 6.6 GB across the trunk where 0.5.0 sent 2.4, and we suspected the lists. **They were not the cause.** Their samples show 3 GB in a job's first four seconds, and the simulator shows the same.
+It is the scheduler's choice to map a split once for both floors while the trunk has time to spare. Each map whose store beats its computing allows 16 such, stores had become quick, and leases spend the allowance at once.
+
+| Modelled, calm | With that choice | Without |
+|---|---|---|
+| The Office: seconds; GB across | 37.0; about 7 | 36.9; 0.8 |
+| The Fleet | 29.0; 3.7 | 30.6; 0.3 |
+
+It gains where cores are short, and uses only what the trunk has to spare, so it stays.
+
+## What came next
+
+[Depots list their runs](depots-list-runs.md), so readers need no feed. Output parts of reduces still ask the leader where to go, since they must suit floors and habits.

@@ -7,20 +7,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.deskfarm.client.Cluster;
-import org.deskfarm.core.transfer.FetchPlanner;
+import org.deskfarm.core.transfer.EncodedPages;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
-import org.deskfarm.format.wire.ListMapOutputs;
-import org.deskfarm.format.wire.ListedRun;
+import org.deskfarm.format.wire.ListPages;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Presence;
+import org.deskfarm.format.wire.ReadList;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.net.Credentials;
@@ -348,14 +349,25 @@ final class JobFaultsIT {
     Path asPeer = folder.resolve("as-peer");
     var credentials = Credentials.read(folder.resolve("cluster/peers/0"));
     new Profile(credentials, Profile.read(farm.profile()).peers()).write(asPeer);
-    var list = JobRequest.newBuilder().setMapOutputs(ListMapOutputs.newBuilder().setJob(job.id()));
+    var read = ReadList.newBuilder().setTo(1);
+    read.getNameBuilder().setJob(job.id());
+    Set<Long> runs = new LinkedHashSet<>();
     try (Cluster cluster = Cluster.connect(asPeer, Duration.ofSeconds(60))) {
-      var reply = cluster.requests().ask(Request.newBuilder().setJob(list));
-      return FetchPlanner.editions(reply.getJob().getMapOutputs()).stream()
-          .flatMap(edition -> edition.getRunsList().stream())
-          .map(ListedRun::getObject)
-          .distinct()
-          .toList();
+      while (true) {
+        var request = Request.newBuilder().setJob(JobRequest.newBuilder().setReadList(read));
+        ListPages answer = cluster.requests().ask(request).getJob().getPages();
+        if (answer.getPagesCount() > 0) {
+          EncodedPages.decode(answer.getPages(0))
+              .getShelvesList()
+              .forEach(shelf -> runs.addAll(shelf.getObjectsList()));
+          read.setFrom(read.getTo()).setTo(read.getTo() + 1);
+        } else if (read.getFrom() > 0) {
+          read.setFrom(0).setTo(1).getNameBuilder().setList(read.getName().getList() + 1);
+        } else {
+          assertThat(runs).isNotEmpty();
+          return List.copyOf(runs);
+        }
+      }
     }
   }
 

@@ -22,8 +22,7 @@ final class Seatless {
     return switch (message.getKindCase()) {
       // The list of revocations is signed, and the rest only asks or speaks of the sender.
       case REQUEST, HELLO, REPORT, WHO_LEADS, REVOCATIONS -> Optional.of(message);
-      // Editions count only if they have the hash that the leader gave.
-      case EDITIONS_WANTED, EDITIONS -> Optional.of(message);
+
       case SEATING -> Optional.of(addressesIn(message.getSeating()));
       case RECOVERY ->
           asKeeper(message.getRecovery())

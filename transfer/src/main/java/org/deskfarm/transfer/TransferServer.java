@@ -55,6 +55,7 @@ public final class TransferServer implements Streams.Handler {
       case SUM -> RemoteSum.serve(holders, request.getSum(), stream);
       case CHECK -> check(request.getCheck(), stream);
       case DIRECT -> stream.sendMessage(queries.run(request.getDirect(), stream).toByteArray());
+      case LIST -> ListTransfer.serve(holders.chooser().lists, request.getList(), stream);
       case KIND_NOT_SET -> throw new IOException("a request of an unknown kind");
     }
   }

@@ -12,16 +12,19 @@ import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.transfer.Grace;
+import org.deskfarm.core.transfer.PeerChooser;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ObjectVerifier;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.DoubtCopies;
 import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.ListPages;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.ReadList;
 import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
@@ -184,6 +187,15 @@ public final class Transfers {
     } catch (Sum.TermFailed | DamagedObjectException _) {
       return null;
     }
+  }
+
+  public ListPages readList(Contact keeper, ReadList request)
+      throws IOException, InterruptedException {
+    return ListTransfer.read(holders, keeper, request);
+  }
+
+  public PeerChooser chooser() {
+    return holders.chooser();
   }
 
   public boolean isSuspect(String peer) {

@@ -133,7 +133,7 @@ final class PendingRequest implements Call {
       // A role never changes, so its refusal holds for every copy without being logged.
       leader.authorizer().requireRole(link, request);
       allowed = true;
-      if (request.getJob().hasMapOutputs()) {
+      if (request.getJob().hasMissedRuns()) {
         // This moves the scheduler's own state, which only a new leader could set right.
         step.run();
       } else {

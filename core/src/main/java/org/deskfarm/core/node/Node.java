@@ -59,9 +59,8 @@ public final class Node implements Network.Receiver {
             directory);
     sessionClient =
         new SessionClient(loop, ports.network, directory, self, ports.storage, ports.work);
-    var relay = new EditionRelay(loop, ports.network);
-    caller.followReferralsWith(relay);
-    receivers = List.of(directory, seats, caller, sessionClient, relay);
+
+    receivers = List.of(directory, seats, caller, sessionClient);
   }
 
   public void start() {

@@ -131,6 +131,14 @@ public final class TaskSlots {
         jobs.put(order.getGather().getJob(), order.getGather());
         work.gather(order.getGather());
       }
+      case LISTING -> {
+        takePartIn(order.getListing().getJob());
+        work.listed(order.getListing());
+      }
+      case KEEP -> {
+        takePartIn(order.getKeep().getName().getJob());
+        work.keep(order.getKeep());
+      }
       case FORGET -> forget(order.getForget());
       case KIND_NOT_SET -> {}
     }
@@ -175,7 +183,7 @@ public final class TaskSlots {
 
   private void accept(StartAttempt order) {
     long job = order.getTask().getJob();
-    jobs.putIfAbsent(job, Gather.newBuilder().setJob(job).build());
+    takePartIn(job);
     if (order.hasBoundaries()) {
       boundaries.put(job, order.getBoundaries());
     }
@@ -185,6 +193,10 @@ public final class TaskSlots {
     } else {
       start(order);
     }
+  }
+
+  private void takePartIn(long job) {
+    jobs.putIfAbsent(job, Gather.newBuilder().setJob(job).build());
   }
 
   private void beginHeld() {

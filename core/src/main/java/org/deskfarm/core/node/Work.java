@@ -1,6 +1,8 @@
 package org.deskfarm.core.node;
 
 import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.ListPages;
+import org.deskfarm.format.wire.RunListing;
 import org.deskfarm.format.wire.StartAttempt;
 
 /** The doing side of a peer's tasks. It is called on the loop, so it must not block. */
@@ -12,6 +14,10 @@ public interface Work {
   void stop(long attempt);
 
   void gather(Gather order);
+
+  void listed(RunListing news);
+
+  void keep(ListPages pages);
 
   void forget(long job);
 

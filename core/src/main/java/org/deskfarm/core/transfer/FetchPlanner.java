@@ -2,8 +2,6 @@ package org.deskfarm.core.transfer;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,17 +17,17 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Contact;
-import org.deskfarm.format.wire.Edition;
-import org.deskfarm.format.wire.ListMapOutputs;
-import org.deskfarm.format.wire.ListedPeer;
-import org.deskfarm.format.wire.ListedRun;
-import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.format.wire.ListPage;
+import org.deskfarm.format.wire.ListPages;
+import org.deskfarm.format.wire.ListedShelf;
+import org.deskfarm.format.wire.MissedRuns;
+import org.deskfarm.format.wire.RunListing;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what a peer that gathers some ranges of one band reads next, and from whom. It follows
- * the leader's feed, and keeps account of the pieces that have arrived. It does no reading itself,
- * and is not safe for several threads.
+ * Decides what a peer that gathers some ranges of one band reads next, and from whom. It reads the
+ * lists of the band's runs, and keeps account of the pieces that have arrived. It does no reading
+ * itself, and is not safe for several threads.
  *
  * <p>A run is known by its digest, so the pieces of a map that ran again with the same output stay
  * good. A read that stands still is overtaken by reads from the runs' other holders.
@@ -43,6 +41,11 @@ public final class FetchPlanner<P> {
   private static final int MOST_READS = 12;
   private static final int MOST_RUNS_PER_READ = 256;
   private static final long RETRY_MILLIS = 500;
+
+  /** The leader hears of missed runs this often, and sooner if they are others. */
+  private static final long REMINDER_MILLIS = 1_000;
+
+  private static final long LEAST_REPORT_GAP_MILLIS = 200;
   private static final long SUSPICION_MILLIS = 10_000;
 
   /** A read stands still after this long, or after several times the usual gap in its progress. */
@@ -64,6 +67,9 @@ public final class FetchPlanner<P> {
     private long advancedAt;
     private boolean overtaken;
 
+    /** The leader no longer lists its holder for some of its runs. */
+    private boolean outdated;
+
     private Read(Holder from, long now) {
       this.from = from;
       holder = from.contact;
@@ -74,7 +80,7 @@ public final class FetchPlanner<P> {
   private static final class Holder {
     final Set<Run> queue = new LinkedHashSet<>();
     Contact contact;
-    boolean away;
+
     boolean known;
     long failedAt = Long.MIN_VALUE / 2;
     @Nullable Read read;
@@ -85,7 +91,10 @@ public final class FetchPlanner<P> {
   }
 
   private static final class Run {
-    final ListedRun listed;
+    final long digest;
+    final long object;
+    final List<Holder> holders;
+    final int depots;
     final List<Holder> tried = new ArrayList<>(0);
 
     /** Whom it is queued for, or being read from. */
@@ -93,17 +102,22 @@ public final class FetchPlanner<P> {
 
     long retryAt;
 
-    Run(ListedRun listed) {
-      this.listed = listed;
+    Run(long digest, long object, List<Holder> holders, int depots) {
+      this.digest = digest;
+      this.object = object;
+      this.holders = holders;
+      this.depots = depots;
     }
   }
 
   private final Contact self;
   private final Predicate<String> suspected;
   private final RandomGenerator random;
-  private final ListMapOutputs.Builder question;
+  private final ListReader lists;
+  private MissedRuns missed;
+  private long reportedAt = Long.MIN_VALUE / 2;
   private final Map<String, Holder> holdersByName = new HashMap<>();
-  private final Map<Integer, Holder> holders = new HashMap<>();
+
   private final Map<Long, Run> runs = new LinkedHashMap<>();
 
   /** By range, then by digest. */
@@ -117,8 +131,6 @@ public final class FetchPlanner<P> {
   private final Set<Holder> queued = new LinkedHashSet<>();
   private final List<Read> reads = new ArrayList<>();
 
-  private boolean complete;
-
   private double usualGapMillis;
 
   /** {@code suspected} are the peers that this process has been warned of, or has seen fail. */
@@ -127,37 +139,51 @@ public final class FetchPlanner<P> {
     this.suspected = suspected;
     this.self = self;
     this.random = random;
-    question = ListMapOutputs.newBuilder().setJob(job).setBand(band);
+    lists = new ListReader(random);
+    missed = MissedRuns.newBuilder().setJob(job).setBand(band).build();
   }
 
-  /** What to ask the leader next. */
-  public ListMapOutputs question() {
-    List<Long> wanted =
-        stranded.stream().limit(MOST_WANTED).map(run -> run.listed.getDigest()).toList();
-    return question.clearWanted().addAllWanted(wanted).build();
+  /** What the leader is to be told now, if anything. It may be lost. */
+  public @Nullable MissedRuns report(long now) {
+    if ((stranded.isEmpty() && missed.getDigestsCount() == 0)
+        || now - reportedAt < LEAST_REPORT_GAP_MILLIS) {
+      return null;
+    }
+    List<Long> digests = stranded.stream().limit(MOST_WANTED).map(run -> run.digest).toList();
+    if (digests.equals(missed.getDigestsList()) && now - reportedAt < REMINDER_MILLIS) {
+      return null;
+    }
+    reportedAt = now;
+    missed = missed.toBuilder().clearDigests().addAllDigests(digests).build();
+    return missed;
   }
 
-  public void learn(MapOutputs news) {
-    if (news.getFeed() != question.getFeed()) {
-      question.setFeed(news.getFeed()).setFrom(0);
+  public void heard(RunListing news) {
+    if (lists.heard(news)) {
       List.copyOf(runs.keySet()).forEach(this::forget);
-      holders.clear();
     }
-    editions(news).forEach(this::learn);
-    question.setFrom(question.getFrom() + news.getEditionsCount());
-    complete = news.getComplete();
   }
 
-  public static List<Edition> editions(MapOutputs news) {
-    List<Edition> editions = new ArrayList<>();
-    try {
-      for (ByteString edition : news.getEditionsList()) {
-        editions.add(Edition.parseFrom(edition));
-      }
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalArgumentException("the leader's news of map outputs can't be read", e);
-    }
-    return editions;
+  /** The requests for pages to make now. To be called along with {@link #plan}. */
+  public List<ListReader.Ask> asks(long now) {
+    return lists.plan(
+        now,
+        keepers -> {
+          Holder best = null;
+          double least = Double.POSITIVE_INFINITY;
+          for (Contact keeper : keepers) {
+            double cost = cost(holder(keeper), now);
+            best = cost < least ? holder(keeper) : best;
+            least = Math.min(least, cost);
+          }
+          requireNonNull(best).known = true;
+          return best.contact;
+        });
+  }
+
+  /** With no pages if the request failed. */
+  public void answered(ListReader.Ask ask, ListPages answer, long now) {
+    lists.answered(ask, answer, now).forEach(this::learn);
   }
 
   /** Names the ranges to fetch. The pieces of all others are forgotten. */
@@ -184,9 +210,9 @@ public final class FetchPlanner<P> {
   /** Whether the range has its piece of every run of the band. */
   public boolean whole(int range) {
     Map<Long, P> pieces = held.get(range);
-    return complete
+    return lists.complete()
         && pieces != null
-        && lacking.stream().allMatch(run -> pieces.containsKey(run.listed.getDigest()));
+        && lacking.stream().allMatch(run -> pieces.containsKey(run.digest));
   }
 
   /** Of a range that is whole. Their order doesn't matter, since the merge breaks every tie. */
@@ -204,7 +230,7 @@ public final class FetchPlanner<P> {
     double patience =
         Math.max(LEAST_PATIENCE_MILLIS, USUAL_GAPS * usualGapMillis) * (awaited ? 1 : LEISURE);
     for (Read read : reads) {
-      if (!read.overtaken && (read.from.away || now - read.advancedAt > patience)) {
+      if (!read.overtaken && (read.outdated || now - read.advancedAt > patience)) {
         read.overtaken = true;
         suspect(read.from, now);
         giveUp(read);
@@ -235,7 +261,7 @@ public final class FetchPlanner<P> {
 
   /** Whether nothing is being fetched or missing, so that only news can give it anything to do. */
   public boolean idle() {
-    return reads.isEmpty() && lacking.isEmpty();
+    return reads.isEmpty() && lacking.isEmpty() && lists.idle();
   }
 
   /** The read has brought a good deal more. */
@@ -274,39 +300,45 @@ public final class FetchPlanner<P> {
     giveUp(read);
   }
 
-  private void learn(Edition edition) {
-    edition.getRevokedList().forEach(this::forget);
-    for (int number : edition.getDepartedList()) {
-      Holder holder = holders.get(number);
-      if (holder != null) {
-        holder.away = true;
-        List.copyOf(holder.queue).forEach(this::reassign);
+  private void learn(ListPage page) {
+    page.getRevokedList().forEach(this::forget);
+    for (ListedShelf shelf : page.getShelvesList()) {
+      List<Holder> holders = shelf.getHoldersList().stream().map(this::holder).toList();
+      for (int i = 0; i < shelf.getDigestsCount(); i++) {
+        learn(new Run(shelf.getDigests(i), shelf.getObjects(i), holders, shelf.getDepots()));
       }
-    }
-    for (ListedPeer peer : edition.getPeersList()) {
-      Contact contact = peer.getContact();
-      Holder holder = holdersByName.computeIfAbsent(contact.getName(), _ -> new Holder(contact));
-      holder.contact = contact;
-      holder.away = false;
-      holders.put(peer.getNumber(), holder);
-    }
-    for (ListedRun listed : edition.getRunsList()) {
-      Run old = runs.get(listed.getDigest());
-      forget(listed.getDigest());
-      var run = new Run(listed);
-      runs.put(listed.getDigest(), run);
-      if (old != null && old.holder != null && !old.holder.away && reading(old.holder, listed)) {
-        run.holder = old.holder;
-      }
-      review(run);
     }
   }
 
-  private static boolean reading(Holder holder, ListedRun run) {
-    Read read = holder.read;
-    return read != null
+  private void learn(Run run) {
+    Run old = runs.get(run.digest);
+    Holder asked = old == null ? null : old.holder;
+    Read read = asked == null ? null : asked.read;
+    boolean wasStranded = stranded.contains(old);
+    forget(run.digest);
+    runs.put(run.digest, run);
+    if (old != null && old.object == run.object) {
+      run.tried.addAll(old.tried);
+    }
+    if (read != null
         && !read.overtaken
-        && read.wants.stream().anyMatch(want -> want.digest == run.getDigest());
+        && read.wants.stream().anyMatch(want -> want.digest == run.digest)) {
+      run.holder = asked;
+      read.outdated |= !run.holders.contains(asked);
+    }
+    review(run);
+    // It is missed until it arrives, however often it is listed.
+    if (wasStranded && lacking.contains(run)) {
+      run.retryAt = Long.MAX_VALUE;
+      stranded.add(run);
+    }
+  }
+
+  /** It may have a new address. */
+  private Holder holder(Contact contact) {
+    Holder holder = holdersByName.computeIfAbsent(contact.getName(), _ -> new Holder(contact));
+    holder.contact = contact;
+    return holder;
   }
 
   private void forget(long digest) {
@@ -349,7 +381,7 @@ public final class FetchPlanner<P> {
     List<Integer> missing = new ArrayList<>();
     held.forEach(
         (range, pieces) -> {
-          if (!pieces.containsKey(run.listed.getDigest())) {
+          if (!pieces.containsKey(run.digest)) {
             missing.add(range);
           }
         });
@@ -359,10 +391,10 @@ public final class FetchPlanner<P> {
   private void assign(Run run, long now) {
     Holder best = null;
     double least = Double.POSITIVE_INFINITY;
-    for (int number : run.listed.getHoldersList()) {
-      Holder holder = holders.get(number);
-      if (holder != null && !holder.away && !run.tried.contains(holder)) {
-        double cost = cost(holder, now);
+    for (int i = 0; i < run.holders.size(); i++) {
+      Holder holder = run.holders.get(i);
+      if (!run.tried.contains(holder)) {
+        double cost = cost(holder, now) + (i < run.depots || holder.known ? 0 : 2);
         best = cost < least ? holder : best;
         least = Math.min(least, cost);
       }
@@ -404,7 +436,7 @@ public final class FetchPlanner<P> {
     while (queue.hasNext() && read.wants.size() < MOST_RUNS_PER_READ) {
       Run run = queue.next();
       queue.remove();
-      read.wants.add(new Want(run.listed.getDigest(), run.listed.getObject(), missing(run)));
+      read.wants.add(new Want(run.digest, run.object, missing(run)));
     }
     holder.read = read;
     holder.known = true;

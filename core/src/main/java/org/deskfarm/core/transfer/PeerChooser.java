@@ -23,6 +23,7 @@ public final class PeerChooser {
   private volatile double leniency = 1;
   final Suspects suspects;
   public final Shelves shelves;
+  public final KeptLists lists = new KeptLists();
   private long salt;
 
   /**
@@ -39,6 +40,12 @@ public final class PeerChooser {
     suspects = new Suspects(millis);
     shelves = new Shelves(millis, suspects);
     grace = new Grace(millis);
+  }
+
+  /** The job is over. */
+  public void forget(long job) {
+    shelves.forget(job);
+    lists.forget(job);
   }
 
   public String floor() {

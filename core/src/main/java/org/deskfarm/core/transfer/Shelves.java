@@ -5,10 +5,8 @@ import static org.deskfarm.format.Replication.COPIES;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.deskfarm.format.topology.Floors;
@@ -29,9 +27,6 @@ public final class Shelves {
 
   private static final int MOST_RUNS = 16;
   private static final long MOST_BYTES = 50_000_000;
-
-  /** Nobody says when a job's lists are spent, so only the latest are kept. */
-  private static final int MOST_LISTS = 256;
 
   /** What is expected of a depot that has not been tried lately: an idle disk and port. */
   private static final double BEST_MILLIS_PER_MB = 10;
@@ -101,7 +96,7 @@ public final class Shelves {
 
   private final LongSupplier clock;
   private final Suspects suspects;
-  private final SequencedMap<Key, Stock> stocks = new LinkedHashMap<>();
+  private final Map<Key, Stock> stocks = new HashMap<>();
   private final Map<String, Pace> paces = new HashMap<>();
   private final List<Write> writes = new ArrayList<>();
 
@@ -114,11 +109,13 @@ public final class Shelves {
   public synchronized void use(DepotList list) {
     var key = new Key(list.getJob(), list.getFloor());
     Stock old = stocks.get(key);
-    stocks.putLast(key, new Stock(list, old == null ? new Shelf() : old.shelf));
-    if (stocks.size() > MOST_LISTS) {
-      stocks.pollFirstEntry();
-    }
+    stocks.put(key, new Stock(list, old == null ? new Shelf() : old.shelf));
+
     paces.values().removeIf(pace -> pace.until < clock.getAsLong());
+  }
+
+  synchronized void forget(long job) {
+    stocks.keySet().removeIf(key -> key.job == job);
   }
 
   /**

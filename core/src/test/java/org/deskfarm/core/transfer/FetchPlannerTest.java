@@ -1,24 +1,29 @@
 package org.deskfarm.core.transfer;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.deskfarm.format.wire.Contact;
-import org.deskfarm.format.wire.Edition;
-import org.deskfarm.format.wire.ListedPeer;
-import org.deskfarm.format.wire.ListedRun;
-import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.format.wire.ListHead;
+import org.deskfarm.format.wire.ListPage;
+import org.deskfarm.format.wire.ListedShelf;
+import org.deskfarm.format.wire.RunListing;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FetchPlannerTest {
-  private static final int NEAR = 0;
-  private static final int FAR = 1;
+  private static final Contact NEAR = contact("near", "up");
+  private static final Contact FAR = contact("far", "down");
 
+  private final List<ByteString> pages = new ArrayList<>();
+  private long listing;
   private final Set<String> suspects = new HashSet<>();
   private final FetchPlanner<Long> planner =
       new FetchPlanner<>(1, 0, contact("self", "up"), suspects::contains, new SplittableRandom(1));
@@ -26,21 +31,20 @@ class FetchPlannerTest {
   @BeforeEach
   void gatherOneRange() {
     planner.gather(Set.of(3));
-    learn(1, false, peers());
   }
 
   @Test
-  void aRangeIsWholeOnceTheFeedIsCompleteAndEveryRunHasArrivedFromItsOwnFloor() {
+  void aRangeIsWholeOnceTheListingIsCompleteAndEveryRunHasArrivedFromItsOwnFloor() {
     learn(
         1,
         false,
-        Edition.newBuilder().addRuns(run(10, 100, FAR, NEAR)).addRuns(run(20, 200, NEAR)));
+        ListPage.newBuilder().addShelves(run(10, 100, FAR, NEAR)).addShelves(run(20, 200, NEAR)));
     FetchPlanner.Read read = onlyRead(0);
     assertThat(read.holder.getName()).isEqualTo("near");
 
     finish(read);
     assertThat(planner.whole(3)).isFalse();
-    learn(1, true, Edition.newBuilder());
+    learn(1, true, ListPage.newBuilder());
     assertThat(planner.pieces(3)).containsExactly(100L, 200L);
     assertThat(planner.whole(3)).isTrue();
   }
@@ -48,14 +52,14 @@ class FetchPlannerTest {
   @Test
   void aHolderThatThisPeerWasWarnedOfIsPassedOver() {
     suspects.add("near");
-    learn(1, true, Edition.newBuilder().addRuns(run(10, 100, NEAR, FAR)));
+    learn(1, true, ListPage.newBuilder().addShelves(run(10, 100, NEAR, FAR)));
 
     assertThat(onlyRead(0).holder.getName()).isEqualTo("far");
   }
 
   @Test
   void aReadThatStandsStillIsOvertakenOnceAReduceWaits() {
-    learn(1, true, Edition.newBuilder().addRuns(run(10, 100, NEAR, FAR)));
+    learn(1, true, ListPage.newBuilder().addShelves(run(10, 100, NEAR, FAR)));
     onlyRead(0);
 
     assertThat(planner.plan(2_000, false)).isEmpty();
@@ -67,33 +71,38 @@ class FetchPlannerTest {
 
   @Test
   void aRunThatNoHolderGivesIsWantedUntilItsRerunArrives() {
-    learn(1, true, Edition.newBuilder().addRuns(run(10, 100, NEAR, FAR)).addDeparted(FAR));
+    learn(1, true, ListPage.newBuilder().addShelves(run(10, 100, NEAR)));
     planner.ended(onlyRead(0), false, 0);
     assertThat(planner.plan(0, true)).isEmpty();
-    assertThat(planner.question().getWantedList()).containsExactly(10L);
+    assertThat(missed(0)).containsExactly(10L);
+    assertThat(planner.report(500)).isNull();
+    assertThat(missed(1_000)).containsExactly(10L);
 
-    learn(1, true, peers().addRevoked(10).addRuns(run(11, 101, FAR)));
+    learn(1, true, ListPage.newBuilder().addRevoked(10).addShelves(run(11, 101, FAR)));
     finish(onlyRead(0));
 
-    assertThat(planner.question().getWantedList()).isEmpty();
+    assertThat(missed(2_000)).isEmpty();
+    assertThat(planner.report(9_000)).isNull();
     assertThat(planner.pieces(3)).containsExactly(101L);
   }
 
   @Test
-  void aNewLeadersFeedKeepsWhatHasArrivedAndDropsWhatItDoesNotList() {
-    learn(1, true, Edition.newBuilder().addRuns(run(10, 100, NEAR)).addRuns(run(20, 200, NEAR)));
+  void aNewLeadersListingKeepsWhatHasArrivedAndDropsWhatItDoesNotList() {
+    learn(
+        1,
+        true,
+        ListPage.newBuilder().addShelves(run(10, 100, NEAR)).addShelves(run(20, 200, NEAR)));
     finish(onlyRead(0));
 
-    learn(2, true, peers().addRuns(run(10, 300, FAR)));
+    learn(2, true, ListPage.newBuilder().addShelves(run(10, 300, FAR)));
 
     assertThat(planner.plan(0, true)).isEmpty();
     assertThat(planner.pieces(3)).containsExactly(100L);
-    assertThat(planner.question().getFrom()).isOne();
   }
 
   @Test
   void aRangeThatIsAddedWhileAReadIsUnderWayIsFetchedToo() {
-    learn(1, true, Edition.newBuilder().addRuns(run(10, 100, NEAR)));
+    learn(1, true, ListPage.newBuilder().addShelves(run(10, 100, NEAR)));
     FetchPlanner.Read first = onlyRead(0);
     planner.gather(Set.of(3, 4));
     finish(first);
@@ -101,6 +110,50 @@ class FetchPlannerTest {
     assertThat(planner.whole(3)).isTrue();
     assertThat(planner.whole(4)).isFalse();
     assertThat(onlyRead(0).wants.getFirst().ranges()).containsExactly(4);
+  }
+
+  @Test
+  void aKeeperThatChangesAPageOrStandsStillIsPassedOverAndAtLastTheLeaderIsAsked() {
+    list(1, true, ListPage.newBuilder().addShelves(run(10, 100, NEAR)));
+    ListReader.Ask first = onlyAsk(0);
+    assertThat(first.keeper).isEqualTo(NEAR);
+    ByteString forged = ListPage.newBuilder().addShelves(run(10, 666, NEAR)).build().toByteString();
+    planner.answered(first, EncodedPages.answer(first.request, List.of(forged)), 0);
+    assertThat(planner.plan(0, true)).isEmpty();
+    assertThat(planner.whole(3)).isFalse();
+
+    ListReader.Ask second = onlyAsk(0);
+    assertThat(second.keeper).isEqualTo(FAR);
+    assertThat(planner.asks(500)).isEmpty();
+    ListReader.Ask third = onlyAsk(2_000);
+    assertThat(third.keeper).isNull();
+    planner.answered(third, EncodedPages.answer(third.request, pages), 2_000);
+    planner.answered(second, EncodedPages.answer(second.request, pages), 2_000);
+
+    finish(onlyRead(2_000));
+    assertThat(planner.pieces(3)).containsExactly(100L);
+    assertThat(planner.whole(3)).isTrue();
+  }
+
+  @Test
+  void aRunStaysMissedThoughItIsListedAgainAndAgain() {
+    learn(1, true, ListPage.newBuilder().addShelves(run(10, 100, NEAR)));
+    planner.ended(onlyRead(0), true, 0);
+    assertThat(planner.plan(0, true)).isEmpty();
+
+    learn(1, true, ListPage.newBuilder().addShelves(run(10, 100, NEAR, FAR)));
+
+    assertThat(onlyRead(0).holder).isEqualTo(FAR);
+    assertThat(missed(0)).containsExactly(10L);
+  }
+
+  @Test
+  void aReadFromAHolderThatIsNoLongerListedIsOvertakenAtOnce() {
+    learn(1, true, ListPage.newBuilder().addShelves(run(10, 100, NEAR)));
+    onlyRead(0);
+    learn(1, true, ListPage.newBuilder().addShelves(run(10, 100, FAR)));
+
+    assertThat(onlyRead(0).holder).isEqualTo(FAR);
   }
 
   private FetchPlanner.Read onlyRead(long now) {
@@ -117,25 +170,43 @@ class FetchPlannerTest {
     planner.ended(read, false, 0);
   }
 
-  private void learn(long feed, boolean complete, Edition.Builder edition) {
-    planner.learn(
-        MapOutputs.newBuilder()
-            .setFeed(feed)
-            .setComplete(complete)
-            .addEditions(edition.build().toByteString())
-            .build());
+  private void learn(long name, boolean complete, ListPage.Builder page) {
+    list(name, complete, page);
+    for (ListReader.Ask ask : planner.asks(0)) {
+      planner.answered(ask, EncodedPages.answer(ask.request, pages), 0);
+    }
   }
 
-  private static Edition.Builder peers() {
-    return Edition.newBuilder()
-        .addPeers(ListedPeer.newBuilder().setNumber(NEAR).setContact(contact("near", "up")))
-        .addPeers(ListedPeer.newBuilder().setNumber(FAR).setContact(contact("far", "down")));
+  private void list(long name, boolean complete, ListPage.Builder page) {
+    if (name != listing) {
+      listing = name;
+      pages.clear();
+    }
+    pages.add(page.build().toByteString());
+    long hash = 0;
+    for (ByteString each : pages) {
+      hash = EncodedPages.hash(hash, each);
+    }
+    var head =
+        ListHead.newBuilder().setPages(pages.size()).setHash(hash).addKeepers(NEAR).addKeepers(FAR);
+    planner.heard(
+        RunListing.newBuilder().setName(name).setComplete(complete).addHeads(head).build());
   }
 
-  private static ListedRun run(long digest, long object, Integer... holders) {
-    return ListedRun.newBuilder()
-        .setDigest(digest)
-        .setObject(object)
+  private ListReader.Ask onlyAsk(long now) {
+    List<ListReader.Ask> asks = planner.asks(now);
+    assertThat(asks).hasSize(1);
+    return asks.getFirst();
+  }
+
+  private List<Long> missed(long now) {
+    return requireNonNull(planner.report(now)).getDigestsList();
+  }
+
+  private static ListedShelf run(long digest, long object, Contact... holders) {
+    return ListedShelf.newBuilder()
+        .addDigests(digest)
+        .addObjects(object)
         .addAllHolders(List.of(holders))
         .build();
   }

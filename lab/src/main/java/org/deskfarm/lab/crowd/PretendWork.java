@@ -7,20 +7,15 @@ import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.node.OutputPlace;
 import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.core.quorum.client.Caller;
-import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.core.transfer.PeerChooser;
 import org.deskfarm.core.transfer.WritePlan;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Contact;
-import org.deskfarm.format.wire.Edition;
-import org.deskfarm.format.wire.JobRequest;
-import org.deskfarm.format.wire.ListMapOutputs;
-import org.deskfarm.format.wire.ListedRun;
-import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.RunListing;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.StoredObject;
@@ -42,7 +37,7 @@ final class PretendWork extends ModelTasks<PretendWork.Cursor> {
   private final PeerChooser chooser;
 
   PretendWork(StandIn self, Loop loop, Caller caller, PeerChooser chooser) {
-    super(loop);
+    super(loop, chooser);
     this.self = self;
     this.loop = loop;
     this.caller = caller;
@@ -56,7 +51,7 @@ final class PretendWork extends ModelTasks<PretendWork.Cursor> {
 
   @Override
   protected Cursor newGatherer(long job, Band band) {
-    return new Cursor(job, band);
+    return new Cursor();
   }
 
   private final class Pretence implements ModelTasks.Running {
@@ -77,7 +72,7 @@ final class PretendWork extends ModelTasks<PretendWork.Cursor> {
       }
       Task task = order.getTask();
       if (task.hasReduce() && !gatherer(task.getJob(), order.getBand()).complete) {
-        ticket.moved(gatherer(task.getJob(), order.getBand()).question.getFrom());
+        ticket.moved(gatherer(task.getJob(), order.getBand()).heard);
         loop.after(PAUSE_MILLIS, this::start);
       } else {
         long millis = self.workplace.taskMillis(task, loop.random());
@@ -169,51 +164,24 @@ final class PretendWork extends ModelTasks<PretendWork.Cursor> {
     return output.build();
   }
 
-  /** Follows one band's feed. */
-  final class Cursor implements ModelTasks.Gatherer {
-    private final ListMapOutputs.Builder question = ListMapOutputs.newBuilder();
+  /** Hears where one band's lists end, and reads none of them. */
+  static final class Cursor implements ModelTasks.Gatherer {
+    private int heard;
     private long digest;
     private boolean complete;
-    private boolean closed;
-
-    Cursor(long job, Band band) {
-      question.setJob(job).setBand(band.getNumber());
-      loop.execute(this::askForNews);
-    }
 
     @Override
     public void order(List<Integer> ranges) {}
 
     @Override
-    public void close() {
-      closed = true;
-    }
-
-    private void askForNews() {
-      if (!closed) {
-        ask(
-            Request.newBuilder().setJob(JobRequest.newBuilder().setMapOutputs(question)),
-            reply -> {
-              learn(reply.getJob().getMapOutputs());
-              askForNews();
-            },
-            this::askForNews);
-      }
-    }
-
-    /** Nothing is fetched, so no run is wanted, and none is listed twice. */
-    private void learn(MapOutputs news) {
-      if (news.getFeed() != question.getFeed()) {
-        question.setFeed(news.getFeed()).setFrom(0);
-        digest = 0;
-      }
-      for (Edition edition : FetchPlanner.editions(news)) {
-        digest += edition.getRunsList().stream().mapToLong(ListedRun::getDigest).sum();
-        digest -= edition.getRevokedList().stream().mapToLong(Long::longValue).sum();
-      }
-      question.setFrom(question.getFrom() + news.getEditionsCount());
+    public void heard(RunListing news) {
+      heard++;
+      digest = news.getDigest();
       complete = news.getComplete();
     }
+
+    @Override
+    public void close() {}
   }
 
   private void ask(Request.Builder request, Consumer<Reply> answered, Runnable again) {

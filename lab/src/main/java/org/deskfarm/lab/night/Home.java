@@ -16,18 +16,17 @@ import java.util.function.Consumer;
 import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.JobRequest;
-import org.deskfarm.format.wire.ListMapOutputs;
-import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.format.wire.MissedRuns;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.RunListing;
 import org.deskfarm.lab.pc.ModelTasks;
 import org.deskfarm.lab.pc.Station;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Gathers one peer's ranges of one band, by following the leader's feed along a {@link RunStream}.
- */
+/** Gathers one peer's ranges of one band, as the leader lists them along a {@link RunStream}. */
 final class Home implements ModelTasks.Gatherer {
   private static final long PAUSE_MILLIS = 200;
+  private static final long REMINDER_MILLIS = 1_000;
 
   /** Until the maps end, a home that has caught up rests: this long, if it is one of thousands. */
   private static final long LONGEST_REST_MILLIS = 1_000;
@@ -58,7 +57,7 @@ final class Home implements ModelTasks.Gatherer {
   private final Site site;
   private final RunStream stream;
   private final ClaimKeys.Shares shares;
-  private final ListMapOutputs.Builder question;
+  private final MissedRuns.Builder missed;
   private final NavigableMap<Integer, Range> ranges = new TreeMap<>();
   private final Map<Long, Reduce> waiting = new LinkedHashMap<>();
   private final Map<Long, Integer> inUse = new LinkedHashMap<>();
@@ -66,6 +65,10 @@ final class Home implements ModelTasks.Gatherer {
   private final double bandShare;
   private double fetchedBytes;
   private @Nullable Runnable rest;
+  private RunListing listing = RunListing.getDefaultInstance();
+  private RunStream.Mark listed = RunStream.START;
+  private long reportedAt = Long.MIN_VALUE / 2;
+  private boolean reporting;
   private boolean complete;
   private boolean closed;
 
@@ -77,8 +80,7 @@ final class Home implements ModelTasks.Gatherer {
     stream.isGatheredBy(pc);
     shares = site.shares(job);
     bandShare = shares.of(band);
-    question = ListMapOutputs.newBuilder().setJob(job).setBand(band.getNumber());
-    station.loop.execute(this::follow);
+    missed = MissedRuns.newBuilder().setJob(job).setBand(band.getNumber());
     station.loop.execute(this::fetch);
   }
 
@@ -130,38 +132,48 @@ final class Home implements ModelTasks.Gatherer {
     pc.disk.scratchBytes += heldBytes();
   }
 
-  private void follow() {
-    if (closed) {
+  @Override
+  public void heard(RunListing news) {
+    listing = news;
+    complete = false;
+    readLists();
+    if (complete && rest != null) {
+      station.loop.execute(rest);
+    }
+  }
+
+  /** Their keepers may not have them yet. */
+  private void readLists() {
+    RunStream.Mark mark = stream.asOf(listing);
+    if (mark != null) {
+      listed = mark;
+      complete = listing.getComplete();
+    }
+  }
+
+  /** As {@link FetchPlanner#report} has it. */
+  private void report() {
+    List<Long> digests =
+        ranges.values().stream()
+            .flatMap(range -> range.missed.stream())
+            .distinct()
+            .limit(FetchPlanner.MOST_WANTED)
+            .map(run -> run.digest)
+            .toList();
+    long now = station.loop.now();
+    boolean same = digests.equals(missed.getDigestsList());
+    if (reporting
+        || (same && digests.isEmpty())
+        || now - reportedAt < (same ? REMINDER_MILLIS : PAUSE_MILLIS)) {
       return;
     }
-    question.clearWanted();
-    ranges.values().stream()
-        .flatMap(range -> range.missed.stream())
-        .distinct()
-        .limit(FetchPlanner.MOST_WANTED)
-        .forEach(run -> question.addWanted(run.digest));
+    reporting = true;
+    reportedAt = now;
+    missed.clearDigests().addAllDigests(digests);
     station.ask(
-        Request.newBuilder().setJob(JobRequest.newBuilder().setMapOutputs(question)),
-        reply -> {
-          learn(reply.getJob().getMapOutputs());
-          follow();
-        },
-        () -> station.loop.after(PAUSE_MILLIS, this::follow));
-  }
-
-  private void learn(MapOutputs news) {
-    int from = news.getFeed() == question.getFeed() ? question.getFrom() : 0;
-    if (stream.learn(from, news)) {
-      question.setFeed(news.getFeed()).setFrom(from + news.getEditionsCount());
-      complete = news.getComplete();
-      if (complete && rest != null) {
-        rest.run();
-      }
-    }
-  }
-
-  private RunStream.Mark listed() {
-    return stream.after(question.getFeed(), question.getFrom());
+        Request.newBuilder().setJob(JobRequest.newBuilder().setMissedRuns(missed)),
+        _ -> reporting = false,
+        () -> reporting = false);
   }
 
   /** Brings every range nearer to what has been listed and sent, in one flow. */
@@ -170,8 +182,10 @@ final class Home implements ModelTasks.Gatherer {
       return;
     }
     ranges.values().forEach(range -> range.missed.removeIf(run -> !run.outOfReach()));
+    report();
+    readLists();
     wakeReduces();
-    long limit = Math.min(stream.sentBytes(), listed().bytes());
+    long limit = Math.min(stream.sentBytes(), listed.bytes());
     List<Range> batch = List.copyOf(ranges.values());
     double lacking = lacking(batch, limit);
     if (lacking == 0) {
@@ -221,7 +235,7 @@ final class Home implements ModelTasks.Gatherer {
   }
 
   private void wakeReduces() {
-    RunStream.Mark end = listed();
+    RunStream.Mark end = listed;
     for (var entry : List.copyOf(waiting.entrySet())) {
       Range range = requireNonNull(ranges.get(entry.getValue().range));
       if (complete && range.place >= end.bytes() && range.missed.isEmpty()) {

@@ -2,6 +2,7 @@ package org.deskfarm.lab.night;
 
 import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.ListPages;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.lab.office.Prices;
 import org.deskfarm.lab.office.Scenario;
@@ -17,7 +18,7 @@ final class PcWork extends ModelTasks<Home> {
   private double inputBytes;
 
   PcWork(Site site, Station station) {
-    super(station.loop);
+    super(station.loop, station.chooser);
     this.site = site;
     this.station = station;
     Scenario.Start start = site.scenario.job().start();
@@ -41,6 +42,11 @@ final class PcWork extends ModelTasks<Home> {
         : order.getTask().getReduce().getMerges()
             ? new ModelledMerge(this, order, ticket)
             : new ModelledReduce(this, order, ticket);
+  }
+
+  @Override
+  public void keep(ListPages pages) {
+    site.stream(pages.getName().getJob(), pages.getName().getBand()).learn(pages);
   }
 
   @Override

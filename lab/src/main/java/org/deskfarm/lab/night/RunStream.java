@@ -2,7 +2,6 @@ package org.deskfarm.lab.night;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,16 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.deskfarm.core.transfer.FetchPlanner;
-import org.deskfarm.format.wire.Edition;
-import org.deskfarm.format.wire.ListedRun;
-import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.core.transfer.EncodedPages;
+import org.deskfarm.format.wire.ListPage;
+import org.deskfarm.format.wire.ListPages;
+import org.deskfarm.format.wire.ListedShelf;
+import org.deskfarm.format.wire.RunListing;
 import org.deskfarm.lab.office.Premises;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One band's runs, laid end to end in the order in which the feed lists them. All of the band's
- * homes share it, and each keeps only its place: 100 million pieces are too many to track.
+ * One band's runs, laid end to end in the order in which they are listed. All of the band's homes
+ * share it, and each keeps only its place: 100 million pieces are too many to track.
  *
  * <p>A run's holders send it once, to nobody in particular, and a home may have its part of as much
  * as they have sent. A range that is gathered a second time costs only its new home. The links
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunStream {
 
-  /** The stream as of some edition: its length, and the sum and count of the runs that count. */
+  /** The stream at some moment: its length, and the sum and count of the runs that count. */
   record Mark(long bytes, long digest, int runs) {}
 
   static final class Run {
@@ -39,7 +39,7 @@ final class RunStream {
     private List<NightPc> holders = List.of();
     private boolean revoked = true;
 
-    /** By the newest feed, which may not have come to it yet. */
+    /** By the newest listing, which may not have come to it yet. */
     private boolean counted;
 
     private Run(long digest, long offset) {
@@ -71,17 +71,19 @@ final class RunStream {
     }
   }
 
-  private static final Mark START = new Mark(0, 0, 0);
+  static final Mark START = new Mark(0, 0, 0);
 
   private final Site site;
-  private final Map<Integer, NightPc> peers = new HashMap<>();
+
   private final Map<Long, Run> runs = new LinkedHashMap<>();
   private final RunReach reach;
 
-  /** By feed, since each leader has its own. */
-  private final Map<Long, List<Mark>> marks = new HashMap<>();
+  /**
+   * By the name of a listing, of which each leader has its own, how many pages each list has had.
+   */
+  private final Map<Long, Map<Integer, Integer>> pages = new HashMap<>();
 
-  private long newestFeed;
+  private long newestListing;
   private boolean complete;
 
   // By floor: how many homes it has had, and from where they get their bytes.
@@ -105,41 +107,41 @@ final class RunStream {
             .toList();
   }
 
-  /** The answer to a home that had had {@code from} editions. False if its feed has ended. */
-  boolean learn(int from, MapOutputs news) {
-    if (!marks.containsKey(news.getFeed())) {
-      beginFeed(news.getFeed());
+  /** Some keeper has been sent these. */
+  void learn(ListPages more) {
+    long listing = more.getName().getListing();
+    if (pages.putIfAbsent(listing, new HashMap<>()) == null) {
+      begin(listing);
     }
-    if (news.getFeed() != newestFeed) {
-      return false;
+    Map<Integer, Integer> had = requireNonNull(pages.get(listing));
+    int known = had.getOrDefault(more.getName().getList(), 0) - more.getFrom();
+    if (listing == newestListing && known >= 0 && known < more.getPagesCount()) {
+      more.getPagesList().stream().skip(known).map(EncodedPages::decode).forEach(this::learn);
+      had.put(more.getName().getList(), more.getFrom() + more.getPagesCount());
     }
-    int known = Math.min(newestMarks().size() - 1 - from, news.getEditionsCount());
-    var fresh = news.getEditionsList().subList(known, news.getEditionsCount());
-    FetchPlanner.editions(MapOutputs.newBuilder().addAllEditions(fresh).build())
-        .forEach(this::learn);
-    if (news.getComplete() && !complete) {
+  }
+
+  /** Null unless that is the newest listing, and the keepers have been sent all of it. */
+  @Nullable Mark asOf(RunListing listing) {
+    if (listing.getComplete() && listing.getDigest() == 0) {
+      return START;
+    } else if (listing.getName() != newestListing || listing.getDigest() != digest) {
+      return null;
+    }
+    if (listing.getComplete() && !complete) {
       complete = true;
       runs.values().forEach(run -> run.revoked = !run.counted);
     }
-    return true;
-  }
-
-  Mark after(long feed, int editions) {
-    return editions == 0 ? START : requireNonNull(marks.get(feed)).get(editions);
+    return new Mark(bytes, digest, counted);
   }
 
   /** The runs keep their places, and so the homes what they have. */
-  private void beginFeed(long feed) {
-    newestFeed = feed;
-    marks.put(feed, new ArrayList<>(List.of(START)));
+  private void begin(long listing) {
+    newestListing = listing;
     runs.values().forEach(run -> run.counted = false);
     digest = 0;
     counted = 0;
     complete = false;
-  }
-
-  private List<Mark> newestMarks() {
-    return requireNonNull(marks.get(newestFeed));
   }
 
   long bytesOf(List<Long> digests) {
@@ -158,25 +160,25 @@ final class RunStream {
     return reach.outOfReach(from, to);
   }
 
-  private void learn(Edition edition) {
-    edition.getRevokedList().stream()
+  private void learn(ListPage page) {
+    page.getRevokedList().stream()
         .map(runs::get)
         .filter(Objects::nonNull)
         .forEach(run -> count(run, false));
-    edition.getPeersList().forEach(peer -> peers.put(peer.getNumber(), site.at(peer.getContact())));
-    for (ListedRun listed : edition.getRunsList()) {
-      boolean fresh = !runs.containsKey(listed.getDigest());
-      Run run = runs.computeIfAbsent(listed.getDigest(), key -> new Run(key, bytes));
-      run.object = listed.getObject();
-      run.holders =
-          listed.getHoldersList().stream().map(n -> requireNonNull(peers.get(n))).toList();
-      count(run, true);
-      reach.listed(run);
-      if (fresh) {
-        send(run);
+    for (ListedShelf shelf : page.getShelvesList()) {
+      List<NightPc> holders = shelf.getHoldersList().stream().map(site::at).toList();
+      for (int i = 0; i < shelf.getDigestsCount(); i++) {
+        boolean fresh = !runs.containsKey(shelf.getDigests(i));
+        Run run = runs.computeIfAbsent(shelf.getDigests(i), key -> new Run(key, bytes));
+        run.object = shelf.getObjects(i);
+        run.holders = holders;
+        count(run, true);
+        reach.listed(run);
+        if (fresh) {
+          send(run, shelf.getDepots() > 0 ? holders.subList(0, shelf.getDepots()) : holders);
+        }
       }
     }
-    newestMarks().add(new Mark(bytes, digest, counted));
   }
 
   private void count(Run run, boolean counts) {
@@ -189,15 +191,15 @@ final class RunStream {
   }
 
   /** It was written a moment ago, so it comes from its holders' memory. */
-  private void send(Run run) {
+  private void send(Run run, List<NightPc> senders) {
     long size =
         (run.holders.isEmpty() ? site.pcs : run.holders)
             .stream().mapToLong(holder -> holder.disk.size(run.object)).reduce(1, Math::max);
     bytes += size;
     run.size = size;
     var demand = new ResourceDemand();
-    for (NightPc holder : run.holders) {
-      site.send(demand, holder, (double) size / run.holders.size(), site.switched());
+    for (NightPc holder : senders) {
+      site.send(demand, holder, (double) size / senders.size(), site.switched());
     }
     if (!run.holders.isEmpty()) {
       route(demand, run);

@@ -41,7 +41,7 @@ final class Site implements World {
 
   private static final long BOOT_MILLIS = 60_000;
 
-  private record FeedName(long job, int band) {}
+  private record StreamName(long job, int band) {}
 
   final Scenario scenario;
   final Timeline timeline;
@@ -58,7 +58,7 @@ final class Site implements World {
 
   final List<Resource> uplinks;
   private final List<Resource> downlinks;
-  private final Map<FeedName, RunStream> streams = new HashMap<>();
+  private final Map<StreamName, RunStream> streams = new HashMap<>();
   private final Map<Long, ClaimKeys.Shares> shares = new HashMap<>();
 
   /** The chunks that had no holder present at the start, and have not been rebuilt since. */
@@ -151,7 +151,7 @@ final class Site implements World {
   }
 
   RunStream stream(long job, int band) {
-    return streams.computeIfAbsent(new FeedName(job, band), _ -> new RunStream(this));
+    return streams.computeIfAbsent(new StreamName(job, band), _ -> new RunStream(this));
   }
 
   /** The job's first map shows its ranges. */

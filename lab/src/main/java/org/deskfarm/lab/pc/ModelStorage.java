@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Network;
+import org.deskfarm.core.transfer.KeptLists;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.DepotList;
@@ -119,6 +120,10 @@ public class ModelStorage extends DiskOrders {
     if (disk.holds(object)) {
       observer.vouchedFor(object);
     }
+  }
+
+  public final KeptLists lists() {
+    return station.chooser.lists;
   }
 
   /** Sees each message just before the node does. */

@@ -7,9 +7,12 @@ import java.util.Map;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.core.node.Work;
+import org.deskfarm.core.transfer.PeerChooser;
 import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.ListPages;
+import org.deskfarm.format.wire.RunListing;
 import org.deskfarm.format.wire.StartAttempt;
 
 /**
@@ -31,14 +34,18 @@ public abstract class ModelTasks<G extends ModelTasks.Gatherer> implements Work 
     /** Names the ranges that the leader wants here. */
     void order(List<Integer> ranges);
 
+    void heard(RunListing news);
+
     void close();
   }
 
   private final Loop loop;
+  private final PeerChooser chooser;
   private final Map<Long, Running> attempts = new HashMap<>();
   private final Map<Long, Map<Band, G>> gatherers = new HashMap<>();
 
-  protected ModelTasks(Loop loop) {
+  protected ModelTasks(Loop loop, PeerChooser chooser) {
+    this.chooser = chooser;
     this.loop = loop;
   }
 
@@ -72,7 +79,18 @@ public abstract class ModelTasks<G extends ModelTasks.Gatherer> implements Work 
   }
 
   @Override
+  public final void listed(RunListing news) {
+    gatherer(news.getJob(), news.getBand()).heard(news);
+  }
+
+  @Override
+  public void keep(ListPages pages) {
+    chooser.lists.keep(pages);
+  }
+
+  @Override
   public final void forget(long job) {
+    chooser.forget(job);
     gatherers.getOrDefault(job, Map.of()).values().forEach(Gatherer::close);
     gatherers.remove(job);
   }

@@ -19,17 +19,20 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.transfer.FetchPlanner;
+import org.deskfarm.core.transfer.ListReader;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.JobReply;
 import org.deskfarm.format.wire.JobRequest;
-import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.format.wire.ListPages;
+import org.deskfarm.format.wire.MissedRuns;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.RunListing;
 import org.deskfarm.net.BulkStream;
 import org.deskfarm.net.PooledThread;
 import org.deskfarm.transfer.RunReader;
@@ -37,9 +40,8 @@ import org.deskfarm.transfer.Transfers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers this peer's ranges of one band while the job's maps still run, without taking a slot. One
- * thread follows the leader's feed, and another watches over the reads that the {@link
- * FetchPlanner} decides on.
+ * Gathers this peer's ranges of one band while the job's maps still run, without taking a slot. A
+ * thread watches over the reads that the {@link FetchPlanner} decides on.
  */
 final class Gathering implements AutoCloseable {
   private static final long PAUSE_MILLIS = 200;
@@ -59,7 +61,8 @@ final class Gathering implements AutoCloseable {
   private final PieceMemory.Folder memory;
   private final RunReader reader;
   private final AtomicLong fetchedBytes = new AtomicLong();
-  private final List<PooledThread> threads;
+  private final Transfers transfers;
+  private final PooledThread supervisor;
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition toPlan = lock.newCondition();
@@ -73,9 +76,10 @@ final class Gathering implements AutoCloseable {
   private final Map<Long, Integer> inUse = new HashMap<>();
 
   private List<Integer> ordered = List.of();
-  private final Map<FetchPlanner.Read, PooledThread> reads = new HashMap<>();
+  private final Map<Object, PooledThread> reads = new HashMap<>();
   private boolean rangesChanged;
   private boolean closed;
+  private boolean reporting;
   private int waiting;
   private @Nullable IOException failure;
 
@@ -98,7 +102,8 @@ final class Gathering implements AutoCloseable {
         transfers.runReader(
             section -> onDisk(fileNumber(section)),
             (section, length) -> memory.take(fileNumber(section), length));
-    threads = List.of(PooledThread.start(this::follow), PooledThread.start(this::supervise));
+    this.transfers = transfers;
+    supervisor = PooledThread.start(this::supervise);
   }
 
   /** Names the ranges to fetch ahead of their reduces. */
@@ -108,6 +113,10 @@ final class Gathering implements AutoCloseable {
           ordered = ranges;
           regather();
         });
+  }
+
+  void heard(RunListing news) {
+    change(() -> planner.heard(news));
   }
 
   /** Forgets a range's pieces, as one of them could not be read. */
@@ -166,7 +175,7 @@ final class Gathering implements AutoCloseable {
 
   @Override
   public void close() {
-    threads.forEach(PooledThread::interrupt);
+    supervisor.interrupt();
   }
 
   private void regather() {
@@ -176,25 +185,43 @@ final class Gathering implements AutoCloseable {
     rangesChanged = true;
   }
 
-  private void follow() {
+  private void ask(ListReader.Ask ask) {
+    ListPages pages = ListPages.getDefaultInstance();
     try {
-      while (true) {
-        try {
-          var request = JobRequest.newBuilder().setMapOutputs(locked(planner::question));
-          MapOutputs news =
-              requests.ask(Request.newBuilder().setJob(request)).getJob().getMapOutputs();
-          progress(() -> planner.learn(news));
-        } catch (Requests.Unreachable | Refused noNews) {
-          // The job goes on under the next leader, or this gathering is about to be closed.
-          Thread.sleep(PAUSE_MILLIS);
-        } catch (RuntimeException e) {
-          fail(e);
-          Thread.sleep(PAUSE_MILLIS);
-        }
-      }
-    } catch (InterruptedException closed) {
-      // The job is over.
+      Contact keeper = ask.keeper;
+      pages =
+          keeper == null
+              ? askLeader(JobRequest.newBuilder().setReadList(ask.request)).getPages()
+              : transfers.readList(keeper, ask.request);
+    } catch (IOException | InterruptedException | Refused unanswered) {
+      // Somebody else is asked.
+    } catch (RuntimeException e) {
+      fail(e);
     }
+    ListPages answer = pages;
+    progress(
+        () -> {
+          reads.remove(ask);
+          planner.answered(ask, answer, now());
+        });
+  }
+
+  private void report(MissedRuns missed) {
+    try {
+      var _ = askLeader(JobRequest.newBuilder().setMissedRuns(missed));
+    } catch (IOException | InterruptedException | Refused unheard) {
+      // The next leader is told, unless this gathering is about to be closed.
+    } finally {
+      quietly(
+          () -> {
+            reads.remove(missed);
+            reporting = false;
+          });
+    }
+  }
+
+  private JobReply askLeader(JobRequest.Builder request) throws IOException, InterruptedException {
+    return requests.ask(Request.newBuilder().setJob(request)).getJob();
   }
 
   private void supervise() {
@@ -234,6 +261,14 @@ final class Gathering implements AutoCloseable {
       }
       for (FetchPlanner.Read read : planner.plan(now(), waiting > 0)) {
         reads.put(read, PooledThread.start(() -> read(read)));
+      }
+      for (ListReader.Ask ask : planner.asks(now())) {
+        reads.put(ask, PooledThread.start(() -> ask(ask)));
+      }
+      MissedRuns missed = reporting ? null : planner.report(now());
+      if (missed != null) {
+        reporting = true;
+        reads.put(missed, PooledThread.start(() -> report(missed)));
       }
     } catch (IOException | RuntimeException e) {
       rangesChanged = true;
@@ -357,15 +392,6 @@ final class Gathering implements AutoCloseable {
     lock.lock();
     try {
       change.run();
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  private <T> T locked(Supplier<T> action) {
-    lock.lock();
-    try {
-      return action.get();
     } finally {
       lock.unlock();
     }

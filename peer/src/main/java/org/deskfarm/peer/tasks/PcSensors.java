@@ -29,10 +29,10 @@ public final class PcSensors implements Sensors {
     this.syncs = syncs;
   }
 
-  /** The same requests, timed. The leader holds one for map outputs until there are any. */
+  /** The same requests, timed. No task waits for the answer about runs that it has missed. */
   public Requests timed(Requests requests) {
     return request -> {
-      if (request.getJobOrBuilder().hasMapOutputs()) {
+      if (request.getJobOrBuilder().hasMissedRuns()) {
         return requests.ask(request);
       }
       questions.start();

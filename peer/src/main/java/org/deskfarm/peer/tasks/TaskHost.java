@@ -8,6 +8,8 @@ import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.core.node.Work;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.ListPages;
+import org.deskfarm.format.wire.RunListing;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.net.PooledThread;
@@ -57,7 +59,18 @@ public final class TaskHost implements Work {
   }
 
   @Override
+  public void listed(RunListing news) {
+    space(news.getJob()).gathering(news.getBand()).heard(news);
+  }
+
+  @Override
+  public void keep(ListPages pages) {
+    tools.transfers().chooser().lists.keep(pages);
+  }
+
+  @Override
   public void forget(long job) {
+    tools.transfers().chooser().forget(job);
     JobSpace space = jobs.remove(job);
     if (space != null) {
       space.close();

@@ -8,13 +8,15 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Requests;
+import org.deskfarm.core.transfer.EncodedPages;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Contact;
-import org.deskfarm.format.wire.Edition;
+import org.deskfarm.format.wire.ListHead;
+import org.deskfarm.format.wire.ListPage;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.RunListing;
 import org.deskfarm.net.Authority;
 import org.deskfarm.net.EventLoop;
 import org.deskfarm.net.Transport;
@@ -30,19 +32,13 @@ class GatheringTest {
   private static final Band BAND = Band.newBuilder().setRanges(3).build();
   private static final Contact SELF = Contact.newBuilder().setName("pc").build();
 
+  private static final ListPage EMPTY_PAGE = ListPage.getDefaultInstance();
+
   @TempDir Path folder;
 
   @Test
   void aRangesFileGoesOnceItIsNeitherOrderedNorBeingReduced() throws Exception {
-    var questions = new Semaphore(0);
-    Requests noMaps =
-        _ -> {
-          questions.release();
-          Thread.sleep(10);
-          Reply.Builder reply = Reply.newBuilder();
-          reply.getJobBuilder().getMapOutputsBuilder().setComplete(true);
-          return reply.build();
-        };
+    Requests noMaps = answering(EMPTY_PAGE);
     var credentials = Authority.create().issue(new Identity(Identity.Role.PEER, "pc"));
     try (var loop = new EventLoop();
         var transport = new Transport(credentials, loop);
@@ -55,12 +51,13 @@ class GatheringTest {
                 new Transfers(transport.streams(), noMaps, ""),
                 folder,
                 noMemory())) {
+      gathering.heard(RunListing.newBuilder().setName(1).setComplete(true).build());
       gathering.order(List.of(0));
       for (int range = 0; range < 3; range++) {
         gathering.await(range, range, _ -> {});
-        // A range has a file only once reads were planned for it, as they are after each answer.
-        questions.drainPermits();
-        questions.acquire(2);
+        // A range has a file only once reads were planned for it, as they are before each answer.
+        gathering.heard(listing(2 + range, EMPTY_PAGE));
+        gathering.await(range, range, _ -> {});
         Files.createFile(folder.resolve(Integer.toString(range)));
       }
 
@@ -79,19 +76,9 @@ class GatheringTest {
 
   @Test
   void anUnforeseenFailureOfAFetchFailsTheReduceInsteadOfHangingIt() throws Exception {
-    var edition = Edition.newBuilder();
-    edition.addPeersBuilder().setContact(SELF);
-    edition.addRunsBuilder().setObject(1).addHolders(0);
-    Requests oneRun =
-        request -> {
-          Thread.sleep(10);
-          Reply.Builder reply = Reply.newBuilder();
-          var news = reply.getJobBuilder().getMapOutputsBuilder().setComplete(true);
-          if (request.getJob().getMapOutputs().getFrom() == 0) {
-            news.addEditions(edition.build().toByteString());
-          }
-          return reply.build();
-        };
+    var page = ListPage.newBuilder();
+    page.addShelvesBuilder().addHolders(SELF).addDigests(1).addObjects(1);
+    Requests oneRun = answering(page.build());
     var brokenDisk =
         (LocalStore)
             Proxy.newProxyInstance(
@@ -112,6 +99,7 @@ class GatheringTest {
                 new Transfers(new Holders(transport.streams(), "", brokenDisk), oneRun),
                 folder.resolve("pieces"),
                 noMemory())) {
+      gathering.heard(listing(1, page.build()));
       assertThatThrownBy(() -> gathering.await(0, 0, _ -> {}))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("unforeseen");
@@ -119,7 +107,7 @@ class GatheringTest {
   }
 
   @Test
-  void anUnforeseenFailureOfTheFeedFailsTheReduceInsteadOfHangingIt() throws Exception {
+  void anUnforeseenFailureOfAListFailsTheReduceInsteadOfHangingIt() throws Exception {
     Requests broken =
         _ -> {
           throw new IllegalStateException("unforeseen");
@@ -136,11 +124,25 @@ class GatheringTest {
                 new Transfers(transport.streams(), broken, ""),
                 folder.resolve("pieces"),
                 noMemory())) {
+      gathering.heard(listing(1, EMPTY_PAGE));
       assertThatThrownBy(() -> gathering.await(0, 0, _ -> {}))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("unforeseen");
     }
     awaitRemoval(folder.resolve("pieces"));
+  }
+
+  /** Of one list, which has no keepers. */
+  private static RunListing listing(long name, ListPage page) {
+    var head = ListHead.newBuilder().setPages(1).setHash(EncodedPages.hash(0, page.toByteString()));
+    return RunListing.newBuilder().setName(name).setComplete(true).addHeads(head).build();
+  }
+
+  private static Requests answering(ListPage page) {
+    Reply.Builder reply = Reply.newBuilder();
+    reply.getJobBuilder().getPagesBuilder().addPages(page.toByteString());
+    Reply built = reply.build();
+    return _ -> built;
   }
 
   private PieceMemory noMemory() {

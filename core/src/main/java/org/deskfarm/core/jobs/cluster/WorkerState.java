@@ -145,8 +145,12 @@ public final class WorkerState {
   }
 
   public void order(JobOrder.Builder order) {
-    if (order.hasStart() || order.hasGather()) {
-      jobs.add(order.hasStart() ? order.getStart().getTask().getJob() : order.getGather().getJob());
+    switch (order.getKindCase()) {
+      case START -> jobs.add(order.getStart().getTask().getJob());
+      case GATHER -> jobs.add(order.getGather().getJob());
+      case LISTING -> jobs.add(order.getListing().getJob());
+      case KEEP -> jobs.add(order.getKeep().getName().getJob());
+      default -> {}
     }
     session.order(order.build());
   }

@@ -19,6 +19,7 @@ import org.deskfarm.core.jobs.schedule.JobExecution;
 import org.deskfarm.core.jobs.schedule.JobQuotas;
 import org.deskfarm.core.jobs.schedule.JobStatusView;
 import org.deskfarm.core.jobs.schedule.Scheduler;
+import org.deskfarm.core.jobs.shuffle.RunExchange;
 import org.deskfarm.core.jobs.state.JobHistory;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.jobs.state.LoggedJob;
@@ -37,7 +38,6 @@ import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobReply;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobStatus;
-import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.PeerStatus;
 import org.deskfarm.format.wire.Refusal.Reason;
@@ -96,7 +96,7 @@ public final class JobLeader implements SessionManager.Listener {
   }
 
   public void handle(JobRequest request, Call call) {
-    if ((call.caller().role() == Role.PEER) != request.hasMapOutputs()) {
+    if ((call.caller().role() == Role.PEER) != (request.hasReadList() || request.hasMissedRuns())) {
       throw new Refused(Reason.FORBIDDEN, "these credentials don't allow that request");
     }
     switch (request.getKindCase()) {
@@ -128,7 +128,18 @@ public final class JobLeader implements SessionManager.Listener {
                           .setList(queries.list(request.getList(), call.caller()))));
       case LOGS -> call.read(() -> reply(logs(request.getLogs(), call)));
       case TIMELINE -> call.answer(reply(timeline(request.getTimeline())));
-      case MAP_OUTPUTS -> mapOutputs(request.getMapOutputs(), call);
+      case READ_LIST ->
+          call.answer(
+              reply(
+                  JobReply.newBuilder()
+                      .setPages(
+                          exchange(request.getReadList().getName().getJob())
+                              .read(request.getReadList()))));
+      case MISSED_RUNS -> {
+        exchange(request.getMissedRuns().getJob())
+            .missed(call.caller().name(), request.getMissedRuns());
+        call.answer(reply(JobReply.newBuilder()));
+      }
       case KIND_NOT_SET -> throw new Refused(Reason.INVALID, "the request is of an unknown kind");
     }
   }
@@ -336,15 +347,12 @@ public final class JobLeader implements SessionManager.Listener {
         .setTimeline(context.attemptTimeline.timeline(jobs.history(job), running));
   }
 
-  private void mapOutputs(ListMapOutputs request, Call call) {
-    JobExecution run = scheduler.run(request.getJob());
+  private RunExchange exchange(long job) {
+    JobExecution run = scheduler.run(job);
     if (run == null) {
-      throw new Refused(Reason.NOT_FOUND, "job " + request.getJob() + " is not running");
+      throw new Refused(Reason.NOT_FOUND, "job " + job + " is not running");
     }
-    run.follow(
-        call.caller().name(),
-        request,
-        news -> call.answer(reply(JobReply.newBuilder().setMapOutputs(news))));
+    return run.exchange;
   }
 
   private void hold(long millis, BooleanSupplier news, Runnable answer) {

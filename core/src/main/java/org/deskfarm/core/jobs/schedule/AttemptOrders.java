@@ -65,6 +65,7 @@ final class AttemptOrders {
       start.setShipper(shipper.session.info().getContact());
     }
     if (task.hasRange()) {
+      planner.exchange.reducing(attempt);
       return job.shuffle.isMerge(task) ? start : start.setBand(job.shuffle.bandOf(task.getRange()));
     }
     if (task.getCheck()) {

@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.Attempt;
@@ -22,8 +21,6 @@ import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.JobRecord;
-import org.deskfarm.format.wire.ListMapOutputs;
-import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.PurityVerdict;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.Span;
@@ -45,7 +42,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
 
   final LoggedJob job;
   final Planner planner;
-  final RunExchange exchange;
+  public final RunExchange exchange;
   final JobCommit commit;
   final JobStallDetector stallDetector;
 
@@ -114,11 +111,6 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     planner.changed(winner.getTask());
     exchange.ousted(winner);
     ids.voidWork.arose();
-  }
-
-  /** Answers a gathering peer, now or when there is news. */
-  public void follow(String reader, ListMapOutputs request, Consumer<MapOutputs> answer) {
-    exchange.answer(reader, request, answer);
   }
 
   void publish() {

@@ -3,7 +3,6 @@ package org.deskfarm.core.jobs.shuffle;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.deskfarm.core.env.Refused;
@@ -19,8 +18,9 @@ import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobRecord;
-import org.deskfarm.format.wire.ListMapOutputs;
-import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.format.wire.ListPages;
+import org.deskfarm.format.wire.MissedRuns;
+import org.deskfarm.format.wire.ReadList;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.ShuffleRoles;
 import org.deskfarm.format.wire.Stage;
@@ -46,7 +46,7 @@ final class GatheredExchange implements RunExchange {
   private final LiveCopies liveCopies;
   private final StalledFetchDetector stalledFetches;
   private final BaseReach base;
-  private final List<MapOutputFeed> feeds = new ArrayList<>();
+  private final List<BandListing> listings = new ArrayList<>();
   private long rolesReviewedAt;
 
   GatheredExchange(
@@ -59,20 +59,20 @@ final class GatheredExchange implements RunExchange {
     depots.inherit(job.shuffle.roles.floors());
     rolesReviewedAt = context.now();
     baseWait = new BaseWait(job, context, bands.influx);
-    homes = new ReducerAssignment(job, context, bands, sizes, baseWait::mayGather);
+    homes = new ReducerAssignment(job, context, bands, sizes, baseWait::mayGather, this::gathers);
     losses =
         new LostOutputs(job, context.store, peer -> context.sessionManager.session(peer) != null);
     liveCopies = new LiveCopies(context.loop, job, context.store);
     stalledFetches = new StalledFetchDetector(job, context, this::doWithout, this::shun);
     base = new BaseReach(job, context, losses);
-    openFeeds();
+    openListings();
   }
 
   @Override
   public void laidOut() {
     homes.invalidate();
     homes.recount(false);
-    openFeeds();
+    openListings();
   }
 
   @Override
@@ -89,14 +89,14 @@ final class GatheredExchange implements RunExchange {
   @Override
   public void entered(Winner winner) {
     changed(winner.getTask());
-    feeds.forEach(feed -> feed.entered(winner));
+    listings.forEach(listing -> listing.entered(winner));
     liveCopies.entered(winner);
   }
 
   @Override
   public void ousted(Winner winner) {
     changed(winner.getTask());
-    feeds.forEach(feed -> feed.ousted(winner));
+    listings.forEach(listing -> listing.ousted(winner));
     liveCopies.ousted(winner);
   }
 
@@ -104,9 +104,9 @@ final class GatheredExchange implements RunExchange {
   public List<String> placeFor(WorkerState writer) {
     List<String> floors =
         job.shuffle.floors().stream().map(zone -> bands.zones.floorFor(zone, writer)).toList();
-    if (!feeds.isEmpty()) {
+    if (!listings.isEmpty()) {
       for (String floor : floors.isEmpty() ? List.of(writer.session.floor()) : floors) {
-        depots.supply(writer.session, floor, expectedBytes(), feeds.size());
+        depots.supply(writer.session, floor, expectedBytes(), listings.size());
       }
     }
     return floors;
@@ -118,24 +118,35 @@ final class GatheredExchange implements RunExchange {
   }
 
   @Override
-  public void answer(String reader, ListMapOutputs request, Consumer<MapOutputs> answer) {
-    if (request.getBand() < 0 || request.getBand() >= feeds.size()) {
-      throw new Refused(Refusal.Reason.NOT_FOUND, "the job has no band " + request.getBand());
+  public void reducing(Attempt reduce) {
+    if (!job.shuffle.isMerge(reduce.task)) {
+      gathers(reduce.worker, reduce.task.getRange());
     }
-    MapOutputFeed feed = feeds.get(request.getBand());
+  }
+
+  @Override
+  public ListPages read(ReadList request) {
+    return listing(request.getName().getBand()).read(request);
+  }
+
+  @Override
+  public void missed(String reader, MissedRuns runs) {
+    int band = runs.getBand();
+    Session session = context.sessionManager.session(reader);
+    List<BandListing.Run> missed =
+        listing(band)
+            .missed(session == null ? null : context.worker(session), runs.getDigestsList());
     boolean trusted = crew.trusted(reader, context.now());
-    feed.noteWanted(request, trusted)
-        .forEach(winner -> losses.wanted(winner, request.getBand(), trusted, context.now()));
-    if (request.getWantedCount() >= FetchPlanner.MOST_WANTED) {
-      losses.allNeeded(request.getBand(), context.now());
+    missed.forEach(run -> losses.wanted(run.map, band, trusted, context.now()));
+    if (runs.getDigestsCount() >= FetchPlanner.MOST_WANTED) {
+      losses.allNeeded(band, context.now());
     }
-    stalledFetches.wanted(reader, request.getBand(), feed.wantedObjects(request));
-    feed.ask(reader, request, losses.any(), answer);
+    stalledFetches.wanted(reader, band, missed.stream().map(run -> run.object).toList());
   }
 
   @Override
   public void publish() {
-    feeds.forEach(MapOutputFeed::tick);
+    listings.forEach(BandListing::tick);
     if (context.now() - rolesReviewedAt >= ROLES_MILLIS) {
       rolesReviewedAt = context.now();
       reviewRoles();
@@ -158,7 +169,7 @@ final class GatheredExchange implements RunExchange {
 
   @Override
   public void judged() {
-    feeds.forEach(MapOutputFeed::publishIfDue);
+    listings.forEach(BandListing::publishIfDue);
   }
 
   @Override
@@ -173,6 +184,7 @@ final class GatheredExchange implements RunExchange {
 
   @Override
   public void left(WorkerState worker, long slackMillis) {
+    listings.forEach(listing -> listing.left(worker));
     if (homes.left(worker, slackMillis)) {
       losses.neededByOpenRanges(context.now());
     }
@@ -182,11 +194,14 @@ final class GatheredExchange implements RunExchange {
   public void holderLeft(Session peer) {
     depots.left(peer);
     losses.peerLeft(peer, context.now());
-    feeds.forEach(feed -> feed.left(peer.name()));
   }
 
   @Override
   public void advanced(Attempt attempt) {
+    if (attempt.task.hasRange() && attempt.stage == Stage.FETCHING) {
+      // It may have been ordered in an earlier session.
+      reducing(attempt);
+    }
     base.advanced(attempt);
   }
 
@@ -286,12 +301,28 @@ final class GatheredExchange implements RunExchange {
     }
   }
 
-  private void openFeeds() {
+  private void openListings() {
     if (job.shuffle.laidOut() && job.spec.getReducers() > 0) {
       job.shuffle
           .bands()
-          .forEach(band -> feeds.add(new MapOutputFeed(job, context, band.getNumber())));
+          .forEach(band -> listings.add(new BandListing(job, context, band, depots, this::reads)));
     }
+  }
+
+  private BandListing listing(int band) {
+    if (band < 0 || band >= listings.size()) {
+      throw new Refused(Refusal.Reason.NOT_FOUND, "the job has no band " + band);
+    }
+    return listings.get(band);
+  }
+
+  private void gathers(WorkerState reader, int range) {
+    listing(job.shuffle.bandOf(range).getNumber()).addReader(reader);
+  }
+
+  private boolean reads(WorkerState worker) {
+    return homes.isHome(worker)
+        || worker.attempts.stream().anyMatch(each -> each.job == job.id() && each.task.hasRange());
   }
 
   /** These PCs answer, but pass no data. */

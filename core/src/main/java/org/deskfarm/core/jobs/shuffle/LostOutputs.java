@@ -206,10 +206,6 @@ final class LostOutputs {
     return winner != null && losses.containsKey(winner.getAttempt());
   }
 
-  boolean any() {
-    return !losses.isEmpty();
-  }
-
   /** Whether this attempt's output was in reach at the last review, and no reader lacks it. */
   boolean recovered(long winner) {
     return !losses.containsKey(winner) && !wantedUntil.containsKey(winner);

@@ -14,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -104,6 +105,7 @@ final class ReducerAssignment implements Homes {
   private final Bands bands;
   private final RangeSizes sizes;
   private final BooleanSupplier mayGather;
+  private final BiConsumer<WorkerState, Integer> gathers;
   private final Map<String, Absence> absences = new LinkedHashMap<>();
 
   /** The homes that an earlier leader chose, and that have yet to find this one. */
@@ -131,8 +133,10 @@ final class ReducerAssignment implements Homes {
       SchedulerContext context,
       Bands bands,
       RangeSizes sizes,
-      BooleanSupplier mayGather) {
+      BooleanSupplier mayGather,
+      BiConsumer<WorkerState, Integer> gathers) {
     this.mayGather = mayGather;
+    this.gathers = gathers;
     this.job = job;
     this.context = context;
     this.bands = bands;
@@ -632,6 +636,7 @@ final class ReducerAssignment implements Homes {
       unlogged.put(worker.name(), List.copyOf(at(worker)));
     }
     order(worker);
+    List.copyOf(at(worker)).forEach(range -> gathers.accept(worker, range));
   }
 
   private void order(WorkerState worker) {

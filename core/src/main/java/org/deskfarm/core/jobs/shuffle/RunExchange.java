@@ -2,7 +2,6 @@ package org.deskfarm.core.jobs.shuffle;
 
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
@@ -14,8 +13,9 @@ import org.deskfarm.core.jobs.state.Winners;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Gather;
-import org.deskfarm.format.wire.ListMapOutputs;
-import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.format.wire.ListPages;
+import org.deskfarm.format.wire.MissedRuns;
+import org.deskfarm.format.wire.ReadList;
 import org.deskfarm.format.wire.TaskName;
 
 /**
@@ -71,8 +71,13 @@ public interface RunExchange extends Winners.Listener {
   /** Where the ranges are best reduced. */
   Homes homes();
 
-  /** Answers a peer that reads the job's runs, now or when there is news. */
-  void answer(String reader, ListMapOutputs request, Consumer<MapOutputs> answer);
+  /** Call it before each order of a reduce: it sends the peer what it needs to find the runs. */
+  void reducing(Attempt reduce);
+
+  /** For a reader that no keeper of a list has answered. */
+  ListPages read(ReadList request);
+
+  void missed(String reader, MissedRuns runs);
 
   /** Tells readers what is due. Call it in every tick, after those of all jobs. */
   void publish();

@@ -46,13 +46,6 @@ public final class Caller implements Network.Receiver {
 
   private static final String MAY_BE_MADE = ". The change had been sent, and may have been made";
 
-  /** Completes the answers in which the leader refers to another peer. */
-  public interface Referrals {
-    /** Calls exactly one of the two, now or later. */
-    void follow(
-        Request asked, Reply reply, Consumer<Reply> answered, Consumer<Request.Builder> askInstead);
-  }
-
   private final Loop loop;
   private final Network network;
   private final Directory directory;
@@ -64,7 +57,7 @@ public final class Caller implements Network.Receiver {
   private final SequencedSet<Pending> held = new LinkedHashSet<>();
 
   private final ChangeStamps stamps;
-  private Referrals referrals = (_, reply, answered, _) -> answered.accept(reply);
+
   private boolean greeting;
   private boolean greetFirst;
   private boolean everHeard;
@@ -116,10 +109,6 @@ public final class Caller implements Network.Receiver {
    */
   public void checkOfficeFirst() {
     greetFirst = true;
-  }
-
-  public void followReferralsWith(Referrals follower) {
-    referrals = follower;
   }
 
   /**
@@ -214,11 +203,7 @@ public final class Caller implements Network.Receiver {
         call.answered.accept(reply.toBuilder().setRefusal(refusal).build());
       } else {
         everHeard |= !call.request.getGreeting();
-        referrals.follow(
-            call.request,
-            reply,
-            call.answered,
-            instead -> ask(instead, call.patienceMillis, call.answered, call.expired));
+        call.answered.accept(reply);
       }
       sendHeld();
     } else if (from.equals(call.sentOn)) {

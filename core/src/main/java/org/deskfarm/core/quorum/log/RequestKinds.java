@@ -31,7 +31,8 @@ public final class RequestKinds {
           };
       case JOB ->
           switch (request.getJob().getKindCase()) {
-            case WATCH, LIST, LOGS, MAP_OUTPUTS, TIMELINE, BEGIN_DIRECT, KIND_NOT_SET -> false;
+            case WATCH, LIST, LOGS, READ_LIST, MISSED_RUNS, TIMELINE, BEGIN_DIRECT, KIND_NOT_SET ->
+                false;
             default -> true;
           };
       case ACCESS ->

@@ -9,12 +9,16 @@ import org.deskfarm.core.store.repair.TrialCopies;
 import org.deskfarm.core.store.state.AvailabilityHistory;
 import org.deskfarm.core.store.tags.Confirmations;
 import org.deskfarm.format.topology.LinkGauge;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.PeerInfo;
 
 /** What the leader's scheduler asks of, and tells, the leader's side of the store. */
 public interface ObjectLocations {
+  /** Where readers may find a run. So many of the holders, from the first, are depots. */
+  record Sources(List<Contact> holders, int depots) {}
+
   /** Holders that are present, and whose disks have been reconciled since they came. */
   List<Session> presentHolders(long object);
 
@@ -63,8 +67,11 @@ public interface ObjectLocations {
   /** Where a job's runs are to be stored. */
   DepotBooking bookDepots(long job);
 
-  /** The present holders of a small run that are depots, or else all of them. */
-  List<Session> depotHolders(long run);
+  /**
+   * Holders that answer or {@linkplain #isAwaited are awaited}. Unless {@code all} are wanted,
+   * those are only the depots if a small run has two.
+   */
+  Sources sources(long run, boolean all);
 
   /** Whether the peer takes in and serves other peers' runs for a large job, and most don't. */
   boolean isAvoidableDepot(Session peer);

@@ -1,6 +1,8 @@
 package org.deskfarm.core.store.leader;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -22,6 +24,7 @@ import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.tags.Confirmations;
 import org.deskfarm.format.topology.LinkGauge;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.PeerInfo;
@@ -178,16 +181,26 @@ final class StoreForJobs implements ObjectLocations {
   }
 
   @Override
-  public List<Session> depotHolders(long run) {
-    List<Member> holders = locator.present(run);
-    boolean anyDepot =
-        !holders.isEmpty()
-            && !Placer.isLargeRun(catalogue.objects, run)
-            && holders.stream().anyMatch(placer.depots::includes);
-    return holders.stream()
-        .filter(holder -> !anyDepot || placer.depots.includes(holder))
-        .map(holder -> holder.session)
-        .toList();
+  public Sources sources(long run, boolean all) {
+    if (!catalogue.objects.contains(run)) {
+      return new Sources(List.of(), 0);
+    }
+    List<Contact> depots = new ArrayList<>();
+    List<Contact> others = new ArrayList<>();
+    boolean small = !Placer.isLargeRun(catalogue.objects, run);
+    for (PeerRecord peer : catalogue.objects.holders(run)) {
+      Member member = members.reconciled(peer);
+      if (member == null
+          ? members.isAwaited(peer)
+          : all || !member.session.quiet(replicaReports.recorder.loop().now())) {
+        Contact contact = member == null ? peer.info.getContact() : member.contact();
+        (small && placer.depots.includes(peer) ? depots : others).add(contact);
+      }
+    }
+    depots.sort(Comparator.comparing(Contact::getName));
+    int count = depots.size();
+    depots.addAll(all || count < 2 ? others : List.of());
+    return new Sources(depots, count);
   }
 
   @Override

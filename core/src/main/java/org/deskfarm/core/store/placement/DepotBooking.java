@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.roster.Session;
@@ -52,6 +53,9 @@ public final class DepotBooking {
   /** A writer may hold maps for this long after its last order. */
   private static final long WRITING_MILLIS = 30_000;
 
+  /** Two depots that take the same runs. */
+  public record Pair(String floor, int number) {}
+
   /** One floor's depots. The first two are a pair, and so on. */
   private static final class Floor {
     final String name;
@@ -63,6 +67,7 @@ public final class DepotBooking {
     /** A writer's turn is its place here, under any leader. */
     final List<String> writers = new ArrayList<>();
 
+    final Map<String, Integer> places = new HashMap<>();
     final Map<String, Integer> turns = new HashMap<>();
     List<PeerRecord> loggedDepots = List.of();
     int loggedWriters;
@@ -80,6 +85,12 @@ public final class DepotBooking {
         writers.add(writer);
       }
       return requireNonNull(turns.get(writer));
+    }
+
+    void notePlaces() {
+      places.clear();
+      IntStream.range(0, depots.size())
+          .forEach(place -> places.put(depots.get(place).name(), place));
     }
 
     int pairs() {
@@ -142,6 +153,7 @@ public final class DepotBooking {
       floor.loggedDepots =
           floor.depots.size() == roles.getPlaces() ? List.copyOf(floor.depots) : List.of();
       floor.wanted = floor.depots.size();
+      floor.notePlaces();
       floor.depots.forEach(depot -> book(depot, 1));
     }
   }
@@ -201,6 +213,21 @@ public final class DepotBooking {
         .flatMap(byFloor -> byFloor.values().stream())
         .filter(deal -> loop.now() - deal.orderedAt < WRITING_MILLIS)
         .forEach(this::update);
+  }
+
+  /** Null if the peer is not one of this job's depots. */
+  public @Nullable Pair pairOf(Contact peer) {
+    Floor floor = floors.get(peer.getFloor());
+    Integer place = floor == null ? null : floor.places.get(peer.getName());
+    return place == null ? null : new Pair(peer.getFloor(), place / 2);
+  }
+
+  public List<Session> present(Pair pair) {
+    List<PeerRecord> depots = on(pair.floor);
+    int first = Math.min(2 * pair.number, depots.size());
+    return members.reconciled(depots.subList(first, Math.min(first + 2, depots.size()))).stream()
+        .map(depot -> depot.session)
+        .toList();
   }
 
   public void left(Session writer) {
@@ -276,6 +303,7 @@ public final class DepotBooking {
     floor.bytesEach = 1 + (long) (2 * bytes * share / Math.max(places, floor.depots.size()));
     if (floor.depots.size() < floor.wanted || !floor.depots.stream().allMatch(this::staysOn)) {
       recruit(floor);
+      floor.notePlaces();
     }
     floor.depots.forEach(depot -> book(depot, floor.bytesEach));
     List<Optional<Entry>> entries = new ArrayList<>();

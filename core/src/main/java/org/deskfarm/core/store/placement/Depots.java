@@ -6,8 +6,10 @@ import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
@@ -38,6 +40,9 @@ public final class Depots {
 
   /** By name, so that a depot which comes back with its runs is still known as one. */
   private final Object2LongOpenHashMap<String> booked = new Object2LongOpenHashMap<>();
+
+  /** Their readers and writers still have connections to them. */
+  private final Set<String> former = new HashSet<>();
 
   private int busy;
 
@@ -78,8 +83,8 @@ public final class Depots {
   }
 
   /** Whether the peer is a depot of a running job, or has been one. */
-  public boolean includes(Member member) {
-    return booked.containsKey(member.name());
+  public boolean includes(PeerRecord peer) {
+    return booked.containsKey(peer.name());
   }
 
   /** Whether the peer is a large job's depot, in an office where most are not. */
@@ -93,6 +98,7 @@ public final class Depots {
   }
 
   void addBooked(String peer, long bytes) {
+    former.add(peer);
     long before = booked.addTo(peer, bytes);
     busy += Boolean.compare(before + bytes >= BUSY_BYTES, before >= BUSY_BYTES);
     if (before + bytes == 0) {
@@ -140,7 +146,8 @@ public final class Depots {
    */
   private Member better(Member one, Member other) {
     Comparator<Member> order =
-        Comparator.comparing((Member each) -> !includes(each))
+        Comparator.comparing((Member each) -> !includes(each.peer))
+            .thenComparing(each -> !former.contains(each.name()))
             .thenComparingLong(each -> each.session.busyAt())
             .thenComparing(Member::name);
     return order.compare(one, other) <= 0 ? one : other;

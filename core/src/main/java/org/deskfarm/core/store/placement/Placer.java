@@ -196,7 +196,7 @@ public final class Placer {
                   Math.abs(spread.onSwitch(member.peer) - (beside ? 1 : 0)),
                   (load == Member.Load.CHUNKS
                           ? balance.avoided(member)
-                          : atDepots && !depots.includes(member))
+                          : atDepots && !depots.includes(member.peer))
                       ? 1
                       : 0);
       List<Member> nominees =

@@ -140,7 +140,7 @@ final class RepairTargets {
                 holders.onMachine(member.peer) + live * sources.onMachine(member.peer),
                 placeCost.applyAsInt(member),
                 holders.onSwitch(member.peer) + live * sources.onSwitch(member.peer),
-                mapOutput && !placer.depots.includes(member) ? 1 : 0,
+                mapOutput && !placer.depots.includes(member.peer) ? 1 : 0,
                 mapOutput
                     ? 0
                     : balance.avoided(member) ? 2 : coveredByDay || staysByDay(member.peer) ? 0 : 1,

@@ -45,7 +45,7 @@ class CrowdTest {
   void anOutputIsFoundThoughItsHoldersAreNotKnownAsDepots() {
     long output = office.store(Purpose.MAP_OUTPUT, office.peers.subList(0, 3));
 
-    assertThat(office.leader().depotHolders(output)).hasSize(3);
+    assertThat(office.leader().sources(output, false).holders()).hasSize(3);
   }
 
   @Test
@@ -65,7 +65,7 @@ class CrowdTest {
     holders.subList(1, 3).forEach(FakePeer::leave);
     fleet.run(10);
 
-    assertThat(fleet.leader().depotHolders(output.getFirst())).hasSize(1);
+    assertThat(fleet.leader().sources(output.getFirst(), false).holders()).hasSize(1);
   }
 
   @Test

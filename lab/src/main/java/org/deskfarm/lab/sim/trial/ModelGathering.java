@@ -11,10 +11,14 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.deskfarm.core.transfer.FetchPlanner;
+import org.deskfarm.core.transfer.ListReader;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.JobRequest;
+import org.deskfarm.format.wire.ListPages;
+import org.deskfarm.format.wire.MissedRuns;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.RunListing;
 import org.deskfarm.lab.pc.ModelStorage;
 import org.deskfarm.lab.pc.ModelTasks;
 import org.deskfarm.lab.pc.Station;
@@ -35,6 +39,7 @@ final class ModelGathering implements ModelTasks.Gatherer {
   private List<Integer> ordered = List.of();
   private long fetchedBytes;
   private boolean closed;
+  private boolean reporting;
 
   ModelGathering(long job, Band band, Contact self, Station station, Contents contents) {
     this.band = band;
@@ -43,7 +48,7 @@ final class ModelGathering implements ModelTasks.Gatherer {
     planner =
         new FetchPlanner<>(
             job, band.getNumber(), self, station.chooser::isSuspect, station.loop.random());
-    station.loop.execute(this::follow);
+
     station.loop.execute(this::tick);
   }
 
@@ -77,16 +82,41 @@ final class ModelGathering implements ModelTasks.Gatherer {
     station.loop.execute(this::dispatch);
   }
 
-  private void follow() {
-    if (!closed) {
+  @Override
+  public void heard(RunListing news) {
+    planner.heard(news);
+    station.loop.execute(this::dispatch);
+  }
+
+  private void ask(ListReader.Ask ask) {
+    Consumer<Optional<ListPages>> answered =
+        pages -> {
+          planner.answered(ask, pages.orElse(ListPages.getDefaultInstance()), station.loop.now());
+          dispatch();
+        };
+    Function<ModelStorage, Optional<ListPages>> serve =
+        keeper -> Optional.of(keeper.lists().read(ask.request));
+    Contact keeper = ask.keeper;
+    if (keeper == null) {
       station.ask(
-          Request.newBuilder().setJob(JobRequest.newBuilder().setMapOutputs(planner.question())),
-          reply -> {
-            planner.learn(reply.getJob().getMapOutputs());
-            dispatch();
-            follow();
-          },
-          () -> station.loop.after(PAUSE_MILLIS, this::follow));
+          Request.newBuilder().setJob(JobRequest.newBuilder().setReadList(ask.request)),
+          reply -> answered.accept(Optional.of(reply.getJob().getPages())),
+          () -> answered.accept(Optional.empty()));
+    } else if (keeper.getName().equals(station.name())) {
+      station.loop.execute(() -> answered.accept(serve.apply(requireNonNull(station.storage))));
+    } else {
+      station.stream(keeper, 1, serve, answered);
+    }
+  }
+
+  private void report() {
+    MissedRuns missed = reporting ? null : planner.report(station.loop.now());
+    if (missed != null) {
+      reporting = true;
+      station.ask(
+          Request.newBuilder().setJob(JobRequest.newBuilder().setMissedRuns(missed)),
+          _ -> reporting = false,
+          () -> reporting = false);
     }
   }
 
@@ -102,6 +132,8 @@ final class ModelGathering implements ModelTasks.Gatherer {
       return;
     }
     planner.plan(station.loop.now(), !waiters.isEmpty()).forEach(this::read);
+    planner.asks(station.loop.now()).forEach(this::ask);
+    report();
     for (Waiter waiter : List.copyOf(waiters)) {
       if (planner.whole(waiter.range)) {
         waiters.remove(waiter);

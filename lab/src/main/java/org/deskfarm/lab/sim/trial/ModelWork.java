@@ -13,7 +13,7 @@ final class ModelWork extends ModelTasks<ModelGathering> {
   final Station station;
 
   ModelWork(Office office, Pc pc, Station station) {
-    super(station.loop);
+    super(station.loop, station.chooser);
     this.office = office;
     this.pc = pc;
     this.station = station;
