@@ -235,7 +235,7 @@ public final class Shelves {
             : onSwitchOf(partner, chosen) > 0 ? PARTNER_ON_A_USED_SWITCH : 1);
   }
 
-  private static long onSwitchOf(Depot depot, List<Depot> others) {
+  public static long onSwitchOf(Depot depot, List<Depot> others) {
     return others.stream()
         .filter(any -> any.getNetworkSwitch() == depot.getNetworkSwitch())
         .count();

@@ -264,11 +264,12 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
                 repairer.passEarly();
               }
             });
-    if (!repairer.monitor.storming()) {
+    long wait = (long) (SHARED_ENTRY_MILLIS * repairer.monitor.severityOfChurn());
+    if (wait == 0) {
       reconciler(member).logAcquired();
     } else if (unlogged.add(reconciler(member)) && unlogged.size() == 1) {
       // A storm brings a thousand copies a second, and each entry costs every seat a sync.
-      recorder.loop().after(SHARED_ENTRY_MILLIS, this::logAcquired);
+      recorder.loop().after(wait, this::logAcquired);
     }
   }
 

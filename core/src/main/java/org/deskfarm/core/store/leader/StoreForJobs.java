@@ -156,6 +156,21 @@ final class StoreForJobs implements ObjectLocations {
   }
 
   @Override
+  public boolean holdersHealRuns() {
+    return replicaReports.repairer.monitor.holdersHealRuns();
+  }
+
+  @Override
+  public void leaveToHolders(long run) {
+    demands.leaveToHolders(run);
+  }
+
+  @Override
+  public long healingBytesPerSecond(Session peer) {
+    return replicaReports.repairer.healingBytesPerSecond(peer.info());
+  }
+
+  @Override
   public boolean storming() {
     return replicaReports.repairer.monitor.storming();
   }

@@ -17,6 +17,7 @@ final class ChurnGauge {
   /** An evening's exodus has lulls. */
   private static final long LULL_MILLIS = 60_000;
 
+  private static final int ODD_DEPARTURES = 2;
   private static final int FAST_AT_ONE_IN = 50;
 
   // The more runs there are, the rarer must each one's loss be, or some rerun is always under way.
@@ -29,10 +30,21 @@ final class ChurnGauge {
   private boolean fast;
   private boolean latelyFast;
   private long fastAt = Long.MIN_VALUE / 2;
-  private boolean storm;
+  private double severity;
 
   void stoppedAnswering(PeerRecord peer, long now) {
     recent.putIfAbsent(peer, now);
+  }
+
+  /** So long before this leader came. A storm doesn't end with the leader that it takes. */
+  void leftBefore(PeerRecord peer, long now, long agoMillis) {
+    if (agoMillis >= 0 && agoMillis < WINDOW_MILLIS) {
+      recent.put(peer, now - agoMillis);
+    }
+  }
+
+  void answersAgain(PeerRecord peer) {
+    recent.remove(peer);
   }
 
   /** If churn has just become fast, returns the peers that made it so. */
@@ -42,7 +54,9 @@ final class ChurnGauge {
     fast = isFast(recent.size(), present);
     fastAt = fast ? now : fastAt;
     latelyFast = now - fastAt < LULL_MILLIS;
-    storm = recent.size() >= STEADY_DEPARTURES && recent.size() * FAST_AT_ONE_IN > present;
+    int storm = Math.max(STEADY_DEPARTURES, present / FAST_AT_ONE_IN + 1);
+    severity =
+        Math.clamp((double) (recent.size() - ODD_DEPARTURES) / (storm - ODD_DEPARTURES), 0, 1);
     return fast && !was ? List.copyOf(recent.keySet()) : List.of();
   }
 
@@ -51,9 +65,9 @@ final class ChurnGauge {
         > present;
   }
 
-  /** Far more than an evening's exodus, or a small office's odd departure. */
-  boolean storm() {
-    return storm;
+  /** From 0, for a small office's odd departure, to 1 for far more than an evening's exodus. */
+  double severity() {
+    return severity;
   }
 
   boolean latelyFast() {

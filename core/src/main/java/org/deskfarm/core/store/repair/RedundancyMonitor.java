@@ -23,6 +23,7 @@ import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.format.wire.Departure;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the objects that need something, a bounded number at a time, and queues them. */
@@ -88,7 +89,8 @@ public final class RedundancyMonitor {
       Locator locator,
       Balance balance,
       Demands demands,
-      RepairQueue queue) {
+      RepairQueue queue,
+      long now) {
 
     this.demands = demands;
     this.catalogue = catalogue;
@@ -97,6 +99,11 @@ public final class RedundancyMonitor {
     this.balance = balance;
     this.queue = queue;
     table = catalogue.objects;
+    for (PeerRecord peer : catalogue.peers.all()) {
+      if (peer.departure != Departure.NOT_KNOWN) {
+        churn.leftBefore(peer, now, catalogue.clock.date - peer.leftMillis);
+      }
+    }
   }
 
   public void suspect(long id) {
@@ -124,8 +131,17 @@ public final class RedundancyMonitor {
     suspectWork(peer);
   }
 
+  public boolean holdersHealRuns() {
+    return churn.fast();
+  }
+
   public boolean storming() {
-    return churn.storm();
+    return churn.severity() == 1;
+  }
+
+  /** See {@link ChurnGauge#severity}. */
+  public double severityOfChurn() {
+    return churn.severity();
   }
 
   private void suspectWork(PeerRecord peer) {
@@ -140,11 +156,13 @@ public final class RedundancyMonitor {
     jobsDue = jobsDue(date);
     trials.tick(now);
     for (Member member : members.reviewSuspects()) {
-      if (members.answers(member.peer)) {
-        suspectWork(member.peer);
+      // One that others find slow has not gone, and copies of all its runs would slow it further.
+      if (member.session.silent(now)) {
+        churn.stoppedAnswering(member.peer, now);
       } else {
-        stoppedAnswering(member.peer, now);
+        churn.answersAgain(member.peer);
       }
+      suspectWork(member.peer);
     }
     inspectWork(now);
     allSuspected = false;
@@ -264,8 +282,12 @@ public final class RedundancyMonitor {
     ObjectPurpose kind = table.kind(id);
     int live = demands.liveCopies(id);
     // In an exodus, the last holder of a task's output may go within the grace of the one before.
+    // But holders that heal a run themselves are given that grace to do so.
+    boolean healed = live > 0 && holdersHealRuns() && demands.isLeftToHolders(id);
     Predicate<PeerRecord> counts =
-        kind == ObjectPurpose.MAP_OUTPUT || live > 0 ? members::answers : members::around;
+        !healed && (kind == ObjectPurpose.MAP_OUTPUT || live > 0)
+            ? members::answers
+            : members::around;
     int present = 0;
     for (PeerRecord holder : holders) {
       present += counts.test(holder) ? 1 : 0;
@@ -334,7 +356,7 @@ public final class RedundancyMonitor {
             || live > COPIES
             || churn.fast()
             || (churn.latelyFast() && Placer.isLargeRun(table, id));
-    if (need == null && present > 0 && present < live && renewed) {
+    if (need == null && present > 0 && present < live && renewed && !healed) {
       return Need.RENEWAL;
     }
     if (need == Need.EXTRA_COPY && members.confinedToASite(holders)) {

@@ -28,9 +28,10 @@ final class RepairShares {
   private final RedundancyMonitor monitor;
 
   RepairShares(Zones zones, RepairQueue queue, RedundancyMonitor monitor) {
+    this.monitor = monitor;
     this.zones = zones;
     this.queue = queue;
-    this.monitor = monitor;
+
     urgent = new Budget(zones);
     routine = new Budget(zones);
   }
@@ -46,7 +47,7 @@ final class RepairShares {
   }
 
   void tickedAfter(long millis) {
-    long gap = monitor.storming() ? millis : 0;
+    long gap = (long) (millis * monitor.severityOfChurn());
     urgent.nextTickIn(gap);
     routine.nextTickIn(gap);
   }
@@ -71,8 +72,10 @@ final class RepairShares {
   }
 
   double routineShare() {
-    // In a storm, renewal is the job's own work.
-    return shuffling && !monitor.storming() ? SHUFFLING_SHARE : IDLE_SHARE;
+    // The faster peers leave, the more is renewal the job's own work.
+    return shuffling
+        ? SHUFFLING_SHARE + (IDLE_SHARE - SHUFFLING_SHARE) * monitor.severityOfChurn()
+        : IDLE_SHARE;
   }
 
   /** While that share is idle, and one order at a time, for protection that has to cross zones. */

@@ -27,6 +27,8 @@ import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.format.topology.LinkGauge;
+import org.deskfarm.format.topology.Tier;
+import org.deskfarm.format.wire.PeerInfo;
 
 /** Works through the repair queue: orders copies, rebuilds and parity, and trims the surplus. */
 public final class Repairer {
@@ -120,7 +122,9 @@ public final class Repairer {
     table = catalogue.objects;
     zones = members.zones;
     targets = new RepairTargets(table, members, locator, placer);
-    monitor = new RedundancyMonitor(catalogue, members, locator, placer.balance, demands, queue);
+    monitor =
+        new RedundancyMonitor(
+            catalogue, members, locator, placer.balance, demands, queue, loop.now());
     awaited = new AwaitedObjects(loop, table, locator, monitor);
     underway = new PendingRepairs(loop, table, monitor);
     shares = new RepairShares(zones, queue, monitor);
@@ -174,6 +178,11 @@ public final class Repairer {
   public void foundAbsent(PeerRecord peer) {
     monitor.foundAbsent(peer, loop.now());
     monitor.suspect(peer);
+  }
+
+  public long healingBytesPerSecond(PeerInfo peer) {
+    return (long)
+        (RepairShares.IDLE_SHARE * zones.topology().bitsPerSecond(Tier.MACHINE, peer) / Byte.SIZE);
   }
 
   public int backlog() {
