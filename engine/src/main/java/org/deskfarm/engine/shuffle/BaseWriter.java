@@ -41,7 +41,7 @@ public final class BaseWriter {
         .setFirstRange(partition)
         .setRanges(1);
     context.halveMemory();
-    ShuffleWriter writer = ShuffleWriter.plain(layout, map.build(), context);
+    ShuffleWriter writer = ShuffleWriter.inOrder(layout, map.build(), context);
     var base = new BaseWriter(layout, writer.sink(), partition);
     try (var reader = new ShuffleReader(layout, workload, context)) {
       RecordCursor records = reader.open();

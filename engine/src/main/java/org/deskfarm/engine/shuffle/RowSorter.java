@@ -74,6 +74,9 @@ final class RowSorter {
 
   void sort(int[] order, int from, int to) {
     int count = to - from;
+    if (isSorted(order, from, to)) {
+      return;
+    }
     if (words.length < count) {
       int capacity = count + count / 8;
       words = new long[capacity];
@@ -90,6 +93,15 @@ final class RowSorter {
       textOffset = pending[pendingSize + 3];
       sortRange(order, pending[pendingSize], pending[pendingSize + 1]);
     }
+  }
+
+  /** As the rows of one piece are, or of a clustered table. With others it soon gives up. */
+  private boolean isSorted(int[] order, int from, int to) {
+    int i = from + 1;
+    while (i < to && rows.compare(order[i - 1], rows, order[i], 0, rows.width) <= 0) {
+      i++;
+    }
+    return i >= to;
   }
 
   private void schedule(int[] order, int from, int to) {

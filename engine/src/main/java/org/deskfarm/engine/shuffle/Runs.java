@@ -35,6 +35,10 @@ final class Runs implements MapResult {
   private final Task task;
   private final Path scratch;
   private final MapMemory memory;
+
+  /** Whether the records come in order, and are all of one section. */
+  private final boolean inOrder;
+
   private final SerialFields serials;
   private final TaskContext context;
   private final List<Band> bands;
@@ -51,10 +55,12 @@ final class Runs implements MapResult {
       Workload workload,
       MapMemory memory,
       SerialFields serials,
+      boolean inOrder,
       TaskContext context) {
     this.serials = serials;
     this.layout = layout;
     this.memory = memory;
+    this.inOrder = inOrder;
     this.context = context;
     task = workload.getTask();
     scratch = Path.of(workload.getScratch());
@@ -65,7 +71,7 @@ final class Runs implements MapResult {
         task.getMap().getSplitsCount() == 0 ? Buckets.MOST_BUCKETS : task.getMap().getSplitsCount();
     int most = Math.min(BUCKETS_PER_SPLIT * splits, Buckets.most(layout, memory));
     int wanted = layout.hasText() ? most : Math.min(most, NUMBER_SLICES_PER_SPLIT * splits);
-    slices = new Slices(router.sections(), wanted);
+    slices = new Slices(router.sections(), inOrder ? 1 : wanted);
     buckets = new Buckets(layout, slices.count(), most, memory);
   }
 
@@ -114,7 +120,8 @@ final class Runs implements MapResult {
 
   /** The salt keeps an empty run's digest from being zero, so that leaving it out shows. */
   private void writeRuns(SectionSums sums, long salt) throws IOException {
-    var sorter = new SectionSorter(layout, router, slices, buckets, memory.sortBytes(), context);
+    long sortBytes = inOrder ? memory.batchBytes() : memory.sortBytes();
+    var sorter = new SectionSorter(layout, router, slices, buckets, sortBytes, inOrder, context);
     List<SerialEncoder> encoders = serials.takeEncoders();
     int section = 0;
     for (Band band : bands) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Empties a map's buckets into pieces, section after section. A bucket that is too large to sort at
- * once is sorted in parts, which are packed in memory and merged.
+ * once is sorted in parts, which are packed in memory and merged, unless they came in order.
  */
 final class SectionSorter {
   private final RecordLayout layout;
@@ -19,6 +19,7 @@ final class SectionSorter {
   private final Slices slices;
   private final Buckets buckets;
   private final TaskContext context;
+  private final boolean inOrder;
   private final int mostRows;
   private final long mostTextBytes;
   private final @Nullable RowPacking packing;
@@ -45,7 +46,9 @@ final class SectionSorter {
       Slices slices,
       Buckets buckets,
       long memoryBytes,
+      boolean inOrder,
       TaskContext context) {
+    this.inOrder = inOrder;
     this.layout = layout;
     this.router = router;
     this.slices = slices;
@@ -80,6 +83,11 @@ final class SectionSorter {
       int index = find(slice);
       if (parts.isEmpty()) {
         writeSorted(index, run.pieces);
+        while (!buckets.isEmpty(bucket)) {
+          take(1);
+          writeSorted(index, run.pieces);
+          context.alive();
+        }
       } else {
         new Merger(layout, parts.set(index, List.of())).writeTo(run.pieces, context::alive);
       }
@@ -118,7 +126,7 @@ final class SectionSorter {
     parts.clear();
     int sections = Math.min(1 << buckets.shift, slices.count() - (bucket << buckets.shift));
     take(sections);
-    if (!buckets.isEmpty(bucket)) {
+    if (!inOrder && !buckets.isEmpty(bucket)) {
       for (int index = 0; index < sections; index++) {
         parts.add(new ArrayList<>());
       }

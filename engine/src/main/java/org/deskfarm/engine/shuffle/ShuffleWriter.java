@@ -44,7 +44,8 @@ public final class ShuffleWriter {
       Workload workload,
       TaskContext context,
       @Nullable Function<Rows, RecordSink.Fold> fold,
-      @Nullable SortedCombiner combiner) {
+      @Nullable SortedCombiner combiner,
+      boolean inOrder) {
     this.layout = layout;
     task = workload.getTask().getMap();
     var memory = new MapMemory(context.memoryBytes(), fold != null || combiner != null);
@@ -52,7 +53,7 @@ public final class ShuffleWriter {
     result =
         task.getSampleKeys() > 0
             ? new KeySampler(layout, workload.getTask(), memory)
-            : new Runs(layout, workload, memory, serials, context);
+            : new Runs(layout, workload, memory, serials, inOrder, context);
     back =
         new RecordSink(
             layout,
@@ -76,7 +77,12 @@ public final class ShuffleWriter {
   }
 
   public static ShuffleWriter plain(RecordLayout layout, Workload workload, TaskContext context) {
-    return new ShuffleWriter(layout, workload, context, null, null);
+    return new ShuffleWriter(layout, workload, context, null, null, false);
+  }
+
+  /** For records that come in order, and are all of one range. */
+  static ShuffleWriter inOrder(RecordLayout layout, Workload workload, TaskContext context) {
+    return new ShuffleWriter(layout, workload, context, null, null, true);
   }
 
   public static ShuffleWriter folding(
@@ -84,12 +90,12 @@ public final class ShuffleWriter {
       Workload workload,
       TaskContext context,
       Function<Rows, RecordSink.Fold> fold) {
-    return new ShuffleWriter(layout, workload, context, fold, null);
+    return new ShuffleWriter(layout, workload, context, fold, null, false);
   }
 
   public static ShuffleWriter combining(
       RecordLayout layout, Workload workload, TaskContext context, SortedCombiner combiner) {
-    return new ShuffleWriter(layout, workload, context, null, combiner);
+    return new ShuffleWriter(layout, workload, context, null, combiner, false);
   }
 
   public RecordSink sink() {
