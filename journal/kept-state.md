@@ -14,7 +14,7 @@ The options that lost were judged on paper, and not built.
 | The ledger | Kept maps are winners, and the base is one winner without runs. A reduce's sums have the base's taken off before they are compared | A second ledger would need its own tiling, ousting and reruns. This one left `Winners` unchanged |
 | The state's form | One file whose chunks are its runs | A folder can be half removed or put into |
 | Where to fold | A step of the reduce attempt, which the worker sees as a task of its own | In the reduce's own instance, the combiner could read a valuation date from a static field |
-| Writing the base | Through the map's writer, which sorts the folded records again | Writing pieces directly needs their counts beforehand |
+| Writing the base | Through the map's writer, which is told that the records are [in order already](who-sorts.md) | Writing pieces directly needs their counts beforehand |
 | The risk job's combiner | Its three extra values exist only in records that are kept | Ordinary fields would widen every record of the full run, whose maps fold almost nothing |
 | The key | The state has its own | The job's key goes to whoever reads the output |
 | A kept run's digest | Derived afresh from its object's id | The old one goes by split numbers, which a new map with the same records may now have |

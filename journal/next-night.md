@@ -17,7 +17,7 @@ So the busiest key costs a fifth of what it did, not 0.4, and a fold 1.35 reduce
 roofline 108 s. **It is 37 s**, the busiest key's. The disks need 22 s, most of it for the output's three copies. On Desks at 192 GB it is 4 s against 43.
 On one machine the workers' CPU allows 6 times a full run, and puts a first run at 1.3 of one before the peers' share, which is the same for both.
 
-Writing the base without sorting it again would save about an eighth of a fold, and merging the base without sorting 11% of the next night's reduce. Neither was built.
+Writing the base without sorting it again would save about an eighth of a fold, and merging the base without sorting 11% of the next night's reduce. Both were [built later](who-sorts.md), the second only for batches with no new row.
 
 ## Steps
 

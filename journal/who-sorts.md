@@ -57,8 +57,10 @@ Each line is by itself, against the build before it.
 | | One map of 790 MB of claims | 0.82 |
 | A small piece is read in one call, and its key derived by the JDK | Reduce of 7,000 pieces | 0.97 |
 | Rows of output are measured a column at a time, and a group reads the cursor's columns | That reduce; one of 140 pieces | 0.93; 0.90 |
+| A first value gets no spare bits after a short key, since the sort reads them | Map of a date and an amount | 0.89 |
+| A kept base is written as it comes, where it was sorted in parts, packed and merged; and no batch that is in order is sorted | A fold of 6.6 million rows; the reduce from its base | 0.64; 0.93 |
 
-Slices first made a word count a tenth slower, since a combiner's whole table was dealt at once, in no order. It is now dealt a batch at a time.
+Slices first made a word count a tenth slower, since a combiner's whole table was dealt at once, in no order. It is now dealt a batch at a time, and a small table gets few slices.
 
 ## What didn't pay
 
@@ -69,6 +71,9 @@ Slices first made a word count a tenth slower, since a combiner's whole table wa
 | A table from a key's top bits to its bucket, in place of walking a piece and the splitters side by side | 2.9% of a reduce, for 2.3% |
 | 128, 512 or 1,024 buckets in a reduce; twice the batch | 1.02 to 1.11 |
 | A merge that decodes several strips of a piece at once | 1.02; with four times the pool, 1.23 |
+| Cutting each of a reduce's buckets into four or eight slices before sorting | 1.07 |
+| Strips of 256 rows, in place of 32 or 64 | Maps and wide reduces 1.00; a merge 1.22 |
+| Length classes only where they save a whole bit | 0.99, for 0.6% more bytes |
 
 ## A cold worker
 

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * that covers them all. It leaves room to grow, so that most batches share the last packing.
  */
 final class Extremes {
+  private static final int SHORT_KEY_BITS = 32;
+
   private final long[] smallest;
   private final long[] largest;
   private final int keyFields;
@@ -50,7 +52,10 @@ final class Extremes {
     return packing;
   }
 
-  /** What the last word has to spare goes to the values. In a key it would slow the sort. */
+  /**
+   * What the last word has to spare goes to the values. In a key it would slow the sort, and so it
+   * would in a value that the sort reads with a short key.
+   */
   private int[] widths() {
     int[] widths = new int[smallest.length];
     int total = 0;
@@ -60,8 +65,10 @@ final class Extremes {
       total += widths[column];
     }
     // The last column is not a field.
-    int values = widths.length - 1 - keyFields;
-    for (int column = keyFields; column < widths.length - 1; column++) {
+    int keyBits = Arrays.stream(widths, 0, keyFields).sum();
+    int first = keyBits < SHORT_KEY_BITS ? keyFields + 1 : keyFields;
+    int values = widths.length - 1 - first;
+    for (int column = first; column < widths.length - 1; column++) {
       widths[column] =
           Math.min(Long.SIZE, widths[column] + Math.floorMod(-total, Long.SIZE) / values);
     }

@@ -87,6 +87,9 @@ final class Runs implements MapResult {
 
   @Override
   public void add(Rows rows, long[] sections, SectionSums sums) throws IOException {
+    if (memory.combines()) {
+      slices.expect(rows.bytes());
+    }
     int fair = (int) Math.max(1, 2 * batchBytes() * rows.size / rows.bytes());
     if (rows.size <= fair) {
       deal(rows, sections);

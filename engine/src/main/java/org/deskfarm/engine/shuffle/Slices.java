@@ -10,11 +10,15 @@ import java.util.Arrays;
 final class Slices {
   private static final int SAMPLED_PER_SLICE = 16;
   private static final int LONGEST_COMMON_BYTES = 64;
+  private static final int SLICE_BYTES = 256 << 10;
 
   /** A power of two. */
   final int perSection;
 
   private final int sections;
+
+  /** So many of each section's slices get rows. */
+  private int used;
 
   /** For each slice, the least digit that its rows have. Empty before the first batch. */
   private long[] limits = {};
@@ -27,10 +31,18 @@ final class Slices {
   Slices(int sections, int mostSlices) {
     this.sections = sections;
     perSection = Integer.highestOneBit(Math.max(1, mostSlices / sections));
+    used = perSection;
   }
 
   int count() {
     return sections * perSection;
+  }
+
+  /** Says about how much is to come, if that is known before the first batch. */
+  void expect(long bytes) {
+    if (limits.length == 0) {
+      used = Integer.highestOneBit(Math.clamp(bytes / sections / SLICE_BYTES, 1, perSection));
+    }
   }
 
   /** Replaces rows' sections by their slices. The number after the last still stands for none. */
@@ -41,7 +53,7 @@ final class Slices {
     if (limits.length == 0 && rows.isText[0]) {
       findCommon(rows);
     }
-    long[] digits = rows.isText[0] ? textDigits(rows) : rows.columns[0];
+    long[] digits = rows.isText[0] && used > 1 ? textDigits(rows) : rows.columns[0];
     if (limits.length == 0) {
       chooseLimits(digits, rowSections, rows.size);
     }
@@ -49,7 +61,7 @@ final class Slices {
     for (int row = 0; row < rows.size; row++) {
       places[row] = (int) rowSections[row] * perSection;
     }
-    BatchSearch.narrow(limits, perSection, digits, 0, rows.size, places);
+    BatchSearch.narrow(limits, used, digits, 0, rows.size, places);
     for (int row = 0; row < rows.size; row++) {
       rowSections[row] = Math.min(places[row], count());
     }
@@ -94,15 +106,15 @@ final class Slices {
     for (int section = 0; section < sections; section++) {
       int start = bySection.start(section);
       int size = bySection.end(section) - start;
-      long[] sample = new long[Math.min(size, SAMPLED_PER_SLICE * perSection)];
+      long[] sample = new long[Math.min(size, SAMPLED_PER_SLICE * used)];
       for (int i = 0; i < sample.length; i++) {
         sample[i] = digits[bySection.order[start + (int) ((long) i * size / sample.length)]];
       }
       Arrays.sort(sample);
       // Each slice starts a block, which a few rows wouldn't repay.
-      int used = Math.min(perSection, sample.length / 2);
-      for (int slice = 0; slice < used; slice++) {
-        limits[section * perSection + slice] = sample[slice * sample.length / used];
+      int cut = Math.min(used, sample.length / 2);
+      for (int slice = 0; slice < cut; slice++) {
+        limits[section * perSection + slice] = sample[slice * sample.length / cut];
       }
     }
   }

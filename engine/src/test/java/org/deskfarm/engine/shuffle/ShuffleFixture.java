@@ -113,8 +113,13 @@ abstract class ShuffleFixture {
         .addAllBoundaries(boundaries)
         .clearBands()
         .addAllBands(bands());
-    scratches.put(workload.getTask().getAttempt(), workload.getScratch());
+    keep(workload);
     return workload;
+  }
+
+  /** Lets reduces find the runs that this task will write. */
+  void keep(Workload.Builder workload) {
+    scratches.put(workload.getTask().getAttempt(), workload.getScratch());
   }
 
   TaskOutput map(List<List<Object>> records) throws IOException {

@@ -20,6 +20,7 @@ import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -103,6 +104,24 @@ class ShuffleTest extends ShuffleFixture {
       memory = bytes;
       assertReduces(outputs, emitted);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 200000", "true, 8000000", "false, 200000", "false, 8000000"})
+  void aKeptBaseHasItsRangeInOrderInAnyMemory(boolean withText, long bytes) throws IOException {
+    var random = new SplittableRandom(bytes);
+    layout = new RecordLayout(List.of(withText ? TEXT : NUMBER, NUMBER), 1, 1);
+    Supplier<Object> keys =
+        withText ? () -> "key " + random.nextInt(9_000) : () -> random.nextLong(9_000);
+    List<List<Object>> records =
+        Stream.generate(() -> List.of(keys.get(), random.nextLong())).limit(40_000).toList();
+    Workload.Builder fold =
+        reduceOf(0, List.of(map(records.subList(0, 9_000)), map(records.subList(9_000, 40_000))))
+            .toBuilder();
+    fold.getTaskBuilder().setStateKey(fold.getTask().getKey());
+    keep(fold);
+    TaskOutput base = BaseWriter.write(layout, fold.build(), new TaskContext(bytes), null).build();
+    assertReduces(List.of(base), records);
   }
 
   @Test
