@@ -57,6 +57,7 @@ Each line is by itself, against the build before it.
 | | One map of 790 MB of claims | 0.82 |
 | A small piece is read in one call, and its key derived by the JDK | Reduce of 7,000 pieces | 0.97 |
 | Rows of output are measured a column at a time, and a group reads the cursor's columns | That reduce; one of 140 pieces | 0.93; 0.90 |
+| A table from a key's top bits to its bucket, in place of walking a piece and the splitters side by side | Reduces of pieces of 118 rows; of 470 | 0.95; 1.00 |
 | A first value gets no spare bits after a short key, since the sort reads them | Map of a date and an amount | 0.89 |
 | A kept base is written as it comes, where it was sorted in parts, packed and merged; and no batch that is in order is sorted | A fold of 6.6 million rows; the reduce from its base | 0.64; 0.93 |
 
@@ -68,7 +69,7 @@ Slices first made a word count a tenth slower, since a combiner's whole table wa
 |---|---|
 | Packing 1,024 rows at a time, and storing each straight at the end of its bucket, with no counting and gathering | 0.97 to 400 ranges, and 1.13 to 24. The stores miss the cache one after another: 23 ns a row, in the prototype too |
 | That, touching the buckets' ends first; or staging 64 or 128 words for each bucket | 1.05; 1.01 |
-| A table from a key's top bits to its bucket, in place of walking a piece and the splitters side by side | 2.9% of a reduce, for 2.3% |
+| The JDK's cipher in place of Conscrypt's, for a piece of 6.7 KB | 2.2 µs for 4.4, once compiled. That would save 3% warm, and cost every worker [half a second](cold-aes-gcm.md) |
 | 128, 512 or 1,024 buckets in a reduce; twice the batch | 1.02 to 1.11 |
 | A merge that decodes several strips of a piece at once | 1.02; with four times the pool, 1.23 |
 | Cutting each of a reduce's buckets into four or eight slices before sorting | 1.07 |

@@ -3,10 +3,8 @@ package org.deskfarm.engine.shuffle;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.deskfarm.engine.TaskContext;
 import org.jspecify.annotations.Nullable;
 
@@ -24,17 +22,14 @@ final class BucketMerge extends SortedBatches {
   /** A merger of fewer fits the cache. */
   static final int FEWEST_PIECES = 1_000;
 
-  private static final int BUCKETS = Buckets.MOST_BUCKETS;
   private static final int SAMPLED_PIECES = 16;
   private static final int BATCH_CELLS = 48 << 10;
 
   private final Buckets buckets;
   private final RowSorter sorter = new RowSorter(rows);
 
-  /** The first row of each bucket but the first. */
-  private final Rows splitters;
+  private final Splitters splitters;
 
-  private final int[] sizes = new int[BUCKETS];
   private long[] rowBuckets = {};
   private @Nullable PieceHeader header;
   private @Nullable Rows words;
@@ -45,8 +40,9 @@ final class BucketMerge extends SortedBatches {
   private BucketMerge(RecordLayout layout, long memoryBytes) {
     super(layout);
     var memory = new MapMemory(memoryBytes, false);
-    buckets = new Buckets(layout, BUCKETS, Buckets.most(layout, memory), memory);
-    splitters = new Rows(layout);
+    int most = Buckets.most(layout, memory);
+    buckets = new Buckets(layout, most, most, memory);
+    splitters = new Splitters(layout);
   }
 
   /** Null if these pieces don't suit it. They may then have been read in vain. */
@@ -81,11 +77,7 @@ final class BucketMerge extends SortedBatches {
       return false;
     }
     sort();
-    int[] chosen =
-        IntStream.range(1, BUCKETS)
-            .map(bucket -> order[(int) ((long) bucket * count / BUCKETS)])
-            .toArray();
-    splitters.gather(rows, chosen, 0, chosen.length);
+    splitters.choose(rows, order, buckets.count());
     rows.clear();
     return true;
   }
@@ -97,10 +89,8 @@ final class BucketMerge extends SortedBatches {
     for (Piece each : pieces) {
       PieceReader piece = opener.open(each);
       header = header == null ? piece.header : header.plus(piece.header);
-      for (int bucket = 0; piece.hasMore(); ) {
-        int from = rows.size;
+      while (piece.hasMore()) {
         piece.read(rows, PieceHeader.BLOCK_ROWS);
-        bucket = place(from, bucket);
         if (rows.size >= batchRows && !deal(context)) {
           return false;
         }
@@ -111,38 +101,13 @@ final class BucketMerge extends SortedBatches {
     return rows.size == 0 || deal(context);
   }
 
-  /** Walks a piece's latest rows and the splitters side by side. Returns the last row's bucket. */
-  private int place(int from, int firstBucket) {
-    long[] keys = rows.columns[0];
-    long[] limits = splitters.columns[0];
-    int bucket = firstBucket;
-    int row = from;
-    while (row < rows.size && bucket < BUCKETS - 1) {
-      int stays =
-          keys[row] == limits[bucket]
-              ? rows.compare(row, splitters, bucket, 1, rows.width) >>> 31
-              : Rows.less(keys[row], limits[bucket]);
-      rowBuckets[row] = bucket;
-      row += stays;
-      bucket += 1 - stays;
-    }
-    Arrays.fill(rowBuckets, row, rows.size, bucket);
-    return bucket;
-  }
-
   /** Returns whether every bucket can still be sorted at once. */
   private boolean deal(TaskContext context) {
-    int largest = 0;
-    for (int row = 0; row < rows.size; row++) {
-      sizes[(int) rowBuckets[row] >>> buckets.shift]++;
-    }
-    for (int size : sizes) {
-      largest = Math.max(largest, size);
-    }
+    splitters.place(rows, rowBuckets);
     buckets.add(rows, rowBuckets);
     rows.clear();
     context.alive();
-    return fits(largest, context);
+    return fits(buckets.largest(), context);
   }
 
   /** Arrays that grow may be half as large again as what they hold. */

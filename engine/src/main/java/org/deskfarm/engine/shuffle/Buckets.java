@@ -116,6 +116,15 @@ final class Buckets {
     return bytes;
   }
 
+  /** The rows of the fullest bucket. */
+  int largest() {
+    int largest = 0;
+    for (int rows : rowCounts) {
+      largest = Math.max(largest, rows);
+    }
+    return largest;
+  }
+
   boolean isEmpty(int bucket) {
     return segments.get(bucket).isEmpty();
   }
