@@ -15,7 +15,9 @@ public final class ChangeQuery {
   private ChangeQuery() {}
 
   /**
-   * @param vectors the path of the table's vectors, if it has any
+   * Gives the SELECT that stands for a change.
+ *
+ * @param vectors the path of the table's vectors, if it has any
    */
   public static String of(
       ChangedTable table,

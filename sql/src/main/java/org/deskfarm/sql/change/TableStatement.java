@@ -9,7 +9,9 @@ public sealed interface TableStatement {
   String path();
 
   /**
-   * @param columns they have no types if there is a query, and may then be too few
+   * Makes a table.
+ *
+ * @param columns they have no types if there is a query, and may then be too few
    * @param query its first rows
    */
   record Create(

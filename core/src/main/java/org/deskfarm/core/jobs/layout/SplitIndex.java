@@ -318,17 +318,19 @@ public final class SplitIndex {
     for (int i = 0, count = holders.size(); i < count; i++) {
       reach |= zones.bit(holders.get(i).floor());
     }
-    note(split, reach, (reach != 0 && job.splits.selfContained(split)) || readable(split));
+    note(split, reach, (reach != 0 && job.splits.selfContained(split) && canReadVector(split)) || readable(split));
     return reach(split);
   }
 
   public boolean readable(int split) {
     return job.splits.selfContained(split)
-        ? context.store.readable(job.splits.object(split))
+        ? context.store.readable(job.splits.object(split)) && canReadVector(split)
         : Tasks.objects(job.splits.chunks(split)).stream().allMatch(context.store::readable);
   }
 
-  public List<Session> holders(int split) {
+  private boolean canReadVector(int split) { long vector = job.splits.vector(split); return vector == 0 || context.store.readable(vector); }
+
+ public List<Session> holders(int split) {
     return context.store.presentHolders(job.splits.object(split));
   }
 

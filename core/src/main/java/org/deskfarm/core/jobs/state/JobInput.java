@@ -230,13 +230,15 @@ public final class JobInput {
         files.deadRows().fileKey(object), () -> files.manifest(file(split)).head().getKey());
   }
 
-  /** If so, {@link #chunks} has only the split's own. */
+  /** The object with the dead rows of the split's file, or 0. */ public long vector(int split) { return files.deadRows().isEmpty() ? 0 : files.vectorObject(file(split)); }
+
+ /** If so, {@link #chunks} has only the split's own, and any {@link #vector}. */
   public boolean selfContained(int split) {
     if (generators > 0) {
       return false;
     }
     PackedManifest file = files.manifest(file(split));
-    return file.selfContainedChunks() && !whole(file) && files.vectorObject(file(split)) == 0;
+    return file.selfContainedChunks() && !whole(file);
   }
 
   Split describe(int split) {
