@@ -71,7 +71,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   public TableStatements statements() {
-    return new TableStatements(names(), queries(), jobs());
+    return new TableStatements(names(), tables(), queries(), jobs());
   }
 
   public Queries queries() {

@@ -77,6 +77,14 @@ public final class Names {
             .setChangeSnapshot(SnapshotChange.newBuilder().setPath(path).setName(name)));
   }
 
+  /** What has the path now goes to the trash. */
+  public void restoreSnapshot(String path, String name) throws Unreachable, InterruptedException {
+    ask(
+        StoreRequest.newBuilder()
+            .setChangeSnapshot(
+                SnapshotChange.newBuilder().setPath(path).setName(name).setRestore(true)));
+  }
+
   public void removeSnapshot(String path, String name) throws Unreachable, InterruptedException {
     ask(
         StoreRequest.newBuilder()
@@ -155,6 +163,11 @@ public final class Names {
   /** What {@code OpenedFiles.version} would be now. */
   public long versionOf(String path) throws Unreachable, InterruptedException {
     return ask(StoreRequest.newBuilder().setVersionOf(path)).getVersion();
+  }
+
+  /** With the lists of what syncs have loaded into a table. */
+  public OpenedFiles openWithLoads(String table) throws Unreachable, InterruptedException {
+    return open(OpenFiles.newBuilder().setPath(table).setOutlines(true).setLoads(true));
   }
 
   /** Outlines of the files that have outdated verdicts: all, or those that the user may renew. */

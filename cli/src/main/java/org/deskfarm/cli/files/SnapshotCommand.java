@@ -45,6 +45,18 @@ public final class SnapshotCommand extends Subcommand {
     }
   }
 
+  @Command(
+      name = "restore",
+      description = "Give a path its snapshot's files again. What it has now goes to the trash.")
+  void restore(
+      @Parameters(paramLabel = "REMOTE") String remote,
+      @Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    try (Cluster cluster = connect()) {
+      cluster.names().restoreSnapshot(remote, name);
+    }
+  }
+
   @Command(name = "remove", description = "End a snapshot. What only it has kept is gone for good.")
   void remove(
       @Parameters(paramLabel = "REMOTE") String remote,

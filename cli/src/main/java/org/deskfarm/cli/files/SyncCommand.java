@@ -6,21 +6,31 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Subcommand;
+import org.deskfarm.cli.jobs.JobWatch;
 import org.deskfarm.cli.text.Causes;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.client.Jobs;
+import org.deskfarm.client.Progress;
 import org.deskfarm.client.s3.S3Folder;
 import org.deskfarm.client.sync.LocalFolder;
 import org.deskfarm.client.sync.SyncOptions;
 import org.deskfarm.client.sync.SyncSource;
 import org.deskfarm.client.sync.SyncTally;
 import org.deskfarm.client.sync.SyncUnit;
+import org.deskfarm.client.sync.TableSync;
+import org.deskfarm.client.table.TableLoader;
+import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.sql.plan.QueryPlanner;
+import org.deskfarm.sql.run.DuckDbDatabase;
+import org.deskfarm.sql.run.DuckDbLibrary;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,7 +51,7 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
   @Parameters(
       index = "1",
       paramLabel = "REMOTE",
-      description = "The folder that gets what is in it.")
+      description = "The folder that gets its files, or the table that gets their rows.")
   private String remote = "";
 
   @Option(names = "--delete", description = "Move files that SOURCE lacks to the trash.")
@@ -102,6 +112,12 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
   @Option(names = "--verify", description = "Compare every file's bytes, whatever its times say.")
   private boolean verify;
 
+  @Option(
+      names = "--reload",
+      description =
+          "In a table, replace the rows of a file that has changed. Corrections to them are lost.")
+  private boolean reload;
+
   @Mixin private StoringOptions storing = new StoringOptions();
 
   @Override
@@ -129,18 +145,52 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
             : new LocalFolder(Path.of(source), storing.links);
     try (Cluster cluster = connect();
         var progress = new TransferProgress(terminal(), "sync")) {
+      boolean intoTable = cluster.statements().isTable(remote);
+      require(intoTable || !reload, "--reload is for a table, and " + remote + " is none");
       SyncTally tally =
-          cluster
-              .store()
-              .sync(from, remote, options)
-              .run(progress, fault -> terminal().message("deskfarm: " + Causes.of(fault)));
+          intoTable
+              ? load(cluster, from, options, progress)
+              : cluster.store().sync(from, remote, options).run(progress, this::tell);
       tally.lostOptions.forEach(
           (lost, names) -> names.forEach(name -> terminal().message(name + " has lost " + lost)));
       tally.skippedLinks.forEach(link -> terminal().message("skipped the link " + link));
       StoringOptions.tell(terminal(), tally.emptyRows);
-      terminal().message("sync " + remote + ": " + describe(tally));
+      terminal()
+          .message(
+              "sync "
+                  + remote
+                  + ": "
+                  + describe(tally)
+                  + (intoTable ? "; " + Units.count(tally.changedRows, "row") + " changed" : ""));
       return tally.faults == 0 ? ExitStatus.DONE : ExitStatus.FAILED;
     }
+  }
+
+  private SyncTally load(Cluster cluster, SyncSource from, SyncOptions options, Progress progress)
+      throws IOException, InterruptedException {
+    TextOptions given =
+        Objects.requireNonNullElse(
+            options.put().readings().given(), TextOptions.getDefaultInstance());
+    if (delete || wholeDays || given.getTypesCount() + given.getIndexColumnsCount() > 0) {
+      throw new IOException(
+          remote
+              + " is a table, so --delete, --whole-days, --types and --index don't apply. It has"
+              + " its own types, and DELETE removes rows");
+    }
+    try (var planner = new QueryPlanner(new DuckDbDatabase(DuckDbLibrary.load()));
+        var watch = new JobWatch(terminal())) {
+      TableLoader loader =
+          cluster
+              .statements()
+              .loader(planner, remote, Jobs.newSubmit("sync " + remote).build(), watch);
+      return new TableSync(
+              cluster.store(), cluster.names(), loader, from, remote, options, this::tell)
+          .run(reload, progress);
+    }
+  }
+
+  private void tell(IOException fault) {
+    terminal().message("deskfarm: " + Causes.of(fault));
   }
 
   private SyncOptions.Missing missing() {

@@ -52,7 +52,7 @@ public final class DeclaredColumns {
     this.readings = readings;
     this.folder = folder;
     TextOptions given = readings.given();
-    if (given != null) {
+    if (given != null && !readings.forTable) {
       given.getTypesList().forEach(type -> expect("--types", type.getName()));
       given.getIndexColumnsList().forEach(name -> expect("--index", name));
     }
@@ -62,7 +62,7 @@ public final class DeclaredColumns {
   synchronized void add(SourceFile file, List<String> header, boolean hasRows) {
     List<String> columns = ColumnNames.withoutLayout(header);
     columns.forEach(missing::remove);
-    if (hasRows && !typesOf(file).isEmpty()) {
+    if (hasRows && !typesOf(file).isEmpty() && !readings.forTable) {
       String path = pathOf(file);
       Day day = days.computeIfAbsent(Days.of(path), _ -> new Day());
       day.files.add(file);

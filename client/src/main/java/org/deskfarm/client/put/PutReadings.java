@@ -33,12 +33,25 @@ public final class PutReadings {
 
   private final @Nullable TextOptions given;
   private final Earlier earlier;
+  final boolean forTable;
 
   /** By name within the put, those that aren't read just as was given. */
   private final Map<String, TextOptions> kept = new HashMap<>();
 
   /** With none {@code given}, each job says how to read the files. */
   public PutReadings(@Nullable TextOptions given, Earlier earlier) {
+    this(given, earlier, false);
+  }
+
+  /**
+   * For files that are on their way into a table, which sees for itself that each has its columns.
+   */
+  public static PutReadings forTable(TextOptions given) {
+    return new PutReadings(given, Earlier.DROP, true);
+  }
+
+  private PutReadings(@Nullable TextOptions given, Earlier earlier, boolean forTable) {
+    this.forTable = forTable;
     this.given = given;
     this.earlier = earlier;
   }

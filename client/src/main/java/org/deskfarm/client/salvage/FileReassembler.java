@@ -92,7 +92,10 @@ final class FileReassembler {
                       chunk.getCommit() == tag.getCommit()
                           || !(chunk.getPrepared() || tag.getPrepared()))
               .toList();
-      files.set(0, withChunks(files.getFirst(), rest));
+      // A file that a snapshot has given back shares all its chunks with its twin.
+      List<Chunk> start = files.getFirst().getManifest().getChunksList();
+      files.replaceAll(
+          file -> file.getManifest().getChunksList().equals(start) ? withChunks(file, rest) : file);
       byCommit
           .computeIfAbsent(tag.getCommit(), _ -> new ArrayList<>(1))
           .add(

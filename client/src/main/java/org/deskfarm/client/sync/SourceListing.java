@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.client.put.SourceFile;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,22 @@ public final class SourceListing {
 
   /** Its top, if it lies in this PC's file system. */
   @Nullable Path root;
+
+  /** Only the names that pass. A folder that wasn't seen may have any, so its fault stays. */
+  SourceListing only(Predicate<String> wanted) {
+    var some = new SourceListing();
+    files.stream().filter(file -> wanted.test(file.name())).forEach(some.files::add);
+    faults.forEach(
+        (name, why) -> {
+          if (unseen.contains(name) || wanted.test(name)) {
+            some.faults.put(name, why);
+          }
+        });
+    some.folders.addAll(allFolders());
+    some.unseen.addAll(unseen);
+    some.root = root;
+    return some;
+  }
 
   Set<String> allFolders() {
     return foldersOf(

@@ -63,7 +63,7 @@ final class SyncPlan {
     this.options = options;
     Set<String> composed = new HashSet<>();
     SourceListing listing = source.list();
-    requireMarkers(source, listing);
+    requireMarkers(source, listing, options);
     skippedLinks = listing.skippedLinks;
     listing.faults.forEach(
         (name, why) -> {
@@ -124,7 +124,8 @@ final class SyncPlan {
     return files.values();
   }
 
-  private void requireMarkers(SyncSource source, SourceListing listing) throws IOException {
+  static void requireMarkers(SyncSource source, SourceListing listing, SyncOptions options)
+      throws IOException {
     Set<String> absent = new TreeSet<>(options.markers());
     listing.files.forEach(file -> absent.remove(file.name()));
     if (!absent.isEmpty()) {

@@ -20,6 +20,10 @@ public final class SyncTally {
 
   public List<Path> skippedLinks = List.of();
   public EmptyRows emptyRows = EmptyRows.NONE;
+
+  /** Of a sync into a table. */
+  public long changedRows;
+
   public long unchanged;
   public long removed;
   public long faults;

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.deskfarm.client.Jobs;
@@ -30,6 +31,7 @@ import org.deskfarm.sql.change.ChangeQuery;
 import org.deskfarm.sql.change.ChangedTable;
 import org.deskfarm.sql.change.Definitions;
 import org.deskfarm.sql.change.Insertion;
+import org.deskfarm.sql.change.Loading;
 import org.deskfarm.sql.change.RowChanges;
 import org.deskfarm.sql.change.StatementReader;
 import org.deskfarm.sql.change.TableStatement;
@@ -89,6 +91,17 @@ final class ChangeDraft {
     return submit(table, Insertion.of(none), Optional.empty(), TableChange.newBuilder())
         .setReplace(view.replaces())
         .build();
+  }
+
+  TableDescription filesOf(String path) throws IOException, InterruptedException {
+    return drafter.filesOf(path);
+  }
+
+  /** Gives the name under which some files of a folder have {@link Loading#PATH}. */
+  String withPaths(String folder, Set<String> paths) throws IOException, InterruptedException {
+    String name = folder + " (to be loaded)";
+    drafter.showPaths(folder, name, Loading.PATH, file -> paths.contains(file.getPath()));
+    return name;
   }
 
   StoredTable open(String path) throws IOException, InterruptedException {

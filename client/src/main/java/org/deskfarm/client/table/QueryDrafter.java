@@ -37,6 +37,7 @@ import org.deskfarm.query.StoredColumns;
 import org.deskfarm.sql.change.ChangedTable;
 import org.deskfarm.sql.change.StoredViews;
 import org.deskfarm.sql.plan.DoubtfulColumns;
+import org.deskfarm.sql.plan.FileNames;
 import org.deskfarm.sql.plan.QueryPlanner;
 import org.deskfarm.sql.plan.QueryTables;
 
@@ -223,6 +224,17 @@ final class QueryDrafter {
                     .setName(column)
                     .setType(SqlTypes.of(SqlType.Kind.BIGINT)));
     described.put(name, new DescribedTable(plain.description, plain.outline, table.build()));
+    narrowed.put(name, read);
+  }
+
+  /** Gives a folder another name, under which it has a column with each row's path. */
+  void showPaths(String path, String name, String column, Predicate<NamedFile> read)
+      throws IOException, InterruptedException {
+    DescribedTable plain = describe(path);
+    described.put(
+        name,
+        new DescribedTable(
+            plain.description, plain.outline, FileNames.withPaths(plain.table, column)));
     narrowed.put(name, read);
   }
 

@@ -32,10 +32,12 @@ public final class TableStatements {
   }
 
   private final Names names;
+  private final Tables tables;
   private final Queries queries;
   private final Jobs jobs;
 
-  public TableStatements(Names names, Queries queries, Jobs jobs) {
+  public TableStatements(Names names, Tables tables, Queries queries, Jobs jobs) {
+    this.tables = tables;
     this.names = names;
     this.queries = queries;
     this.jobs = jobs;
@@ -85,6 +87,35 @@ public final class TableStatements {
         watcher);
   }
 
+  /** Whether this very path is a declared table or a view. */
+  public boolean isTable(String path) throws IOException, InterruptedException {
+    try {
+      return find(path).filter(Entry::getTable).isPresent();
+    } catch (Refused refused) {
+      if (refused.reason() == Refusal.Reason.FORBIDDEN) {
+        return false;
+      }
+      throw refused;
+    }
+  }
+
+  /** For a sync. Each of its commits is a job like this one. */
+  public TableLoader loader(QueryPlanner planner, String path, SubmitJob job, Jobs.Watcher watcher)
+      throws IOException, InterruptedException {
+    requireTable(path);
+    var statement =
+        new Queries.Statement(
+            job.getName(), Map.of(), Cutter.usualLimits(job.getProgram().getMemoryBytes()));
+    return new TableLoader(
+        names,
+        this,
+        tables,
+        jobs,
+        path,
+        () -> new ChangeDraft(queries, planner, statement, job, watcher),
+        watcher);
+  }
+
   /** What {@link #submit} would, if it would start a job. */
   public Optional<SubmitJob> plan(
       QueryPlanner planner, Queries.Statement statement, SubmitJob job, Jobs.Watcher watcher)
@@ -99,9 +130,7 @@ public final class TableStatements {
       throws IOException, InterruptedException {
     return switch (statement) {
       case TableStatement.Create create ->
-          create.ifAbsent() && find(create.path()).filter(Entry::getTable).isPresent()
-              ? null
-              : draft.create(create);
+          create.ifAbsent() && isTable(create.path()) ? null : draft.create(create);
       case TableStatement.Change change -> {
         requireTable(change.path());
         yield draft.change(
@@ -177,7 +206,9 @@ public final class TableStatements {
           .filter(entry -> Spellings.composed(entry.getPath()).equals(name))
           .findAny();
     } catch (Refused refused) {
-      if (refused.reason() == Refusal.Reason.NOT_FOUND) {
+      // Whatever is then done with the name says what is wrong with it.
+      if (refused.reason() == Refusal.Reason.NOT_FOUND
+          || refused.reason() == Refusal.Reason.INVALID) {
         return Optional.empty();
       }
       throw refused;

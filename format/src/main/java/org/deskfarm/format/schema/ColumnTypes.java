@@ -27,7 +27,7 @@ public final class ColumnTypes {
               + "(?:,(?!\\s*$)|$)");
   private static final Pattern BARE_NAME = Pattern.compile("\\w+");
 
-  private static final List<ColumnType> DECLARABLE =
+  public static final List<ColumnType> DECLARABLE =
       List.of(
           ColumnType.VARCHAR,
           ColumnType.BOOLEAN,

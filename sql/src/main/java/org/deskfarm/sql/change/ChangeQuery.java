@@ -16,8 +16,8 @@ public final class ChangeQuery {
 
   /**
    * Gives the SELECT that stands for a change.
- *
- * @param vectors the path of the table's vectors, if it has any
+   *
+   * @param vectors the path of the table's vectors, if it has any
    */
   public static String of(
       ChangedTable table,

@@ -14,8 +14,8 @@ public final class StoredViews {
 
   /**
    * Gives the statement with each view's query in the place of its name.
- *
- * @param views by their paths. Each comes after those that it reads
+   *
+   * @param views by their paths. Each comes after those that it reads
    */
   public static String expand(String statement, Map<String, TableDefinition> views) {
     if (views.isEmpty()) {

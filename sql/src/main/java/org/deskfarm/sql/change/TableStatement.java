@@ -10,8 +10,8 @@ public sealed interface TableStatement {
 
   /**
    * Makes a table.
- *
- * @param columns they have no types if there is a query, and may then be too few
+   *
+   * @param columns they have no types if there is a query, and may then be too few
    * @param query its first rows
    */
   record Create(

@@ -84,6 +84,21 @@ public final class QueryPlanner implements AutoCloseable {
       Map<String, PlanExpression> parameters,
       Function<String, QueryTable> tables,
       CutLimits limits) {
+    try {
+      return planOnce(statement, parameters, tables, limits);
+    } catch (RefusedStatementException refusal) {
+      if (!FileNames.mayBeMissed(statement, refusal)) {
+        throw refusal;
+      }
+      return planOnce(statement, parameters, tables.andThen(FileNames::shown), limits);
+    }
+  }
+
+  private QueryPlan planOnce(
+      String statement,
+      Map<String, PlanExpression> parameters,
+      Function<String, QueryTable> tables,
+      CutLimits limits) {
     ParsedStatement parsed = parse(statement);
     QueryPlan.Builder plan = withTables(parsed, tables).setLimits(limits);
     plan.setStatementDigest(digest(statement));
@@ -170,7 +185,11 @@ public final class QueryPlanner implements AutoCloseable {
   private String bound(
       ParsedStatement parsed, Map<String, PlanExpression> parameters, QueryPlan.Builder plan) {
     bind(parsed.parameters(), parameters);
-    String written = parsed.withVariables(QueryParameters.listsAmong(parameters));
+    String written =
+        FileNames.hiddenFromStars(
+            parsed.withVariables(QueryParameters.listsAmong(parameters)),
+            trees(),
+            plan.getTablesList());
     makeViews(written, plan);
     return written;
   }

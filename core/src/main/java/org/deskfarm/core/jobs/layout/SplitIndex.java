@@ -318,7 +318,10 @@ public final class SplitIndex {
     for (int i = 0, count = holders.size(); i < count; i++) {
       reach |= zones.bit(holders.get(i).floor());
     }
-    note(split, reach, (reach != 0 && job.splits.selfContained(split) && canReadVector(split)) || readable(split));
+    note(
+        split,
+        reach,
+        (reach != 0 && job.splits.selfContained(split) && canReadVector(split)) || readable(split));
     return reach(split);
   }
 
@@ -328,9 +331,12 @@ public final class SplitIndex {
         : Tasks.objects(job.splits.chunks(split)).stream().allMatch(context.store::readable);
   }
 
-  private boolean canReadVector(int split) { long vector = job.splits.vector(split); return vector == 0 || context.store.readable(vector); }
+  private boolean canReadVector(int split) {
+    long vector = job.splits.vector(split);
+    return vector == 0 || context.store.readable(vector);
+  }
 
- public List<Session> holders(int split) {
+  public List<Session> holders(int split) {
     return context.store.presentHolders(job.splits.object(split));
   }
 

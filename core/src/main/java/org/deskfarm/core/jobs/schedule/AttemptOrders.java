@@ -107,7 +107,11 @@ final class AttemptOrders {
     Set<Long> objects = new LinkedHashSet<>();
     for (int split : map.getSplitsList()) {
       if (job.splits.selfContained(split)) {
-        objects.add(job.splits.object(split)); long vector = job.splits.vector(split); if (vector != 0) { objects.add(vector); }
+        objects.add(job.splits.object(split));
+        long vector = job.splits.vector(split);
+        if (vector != 0) {
+          objects.add(vector);
+        }
         continue;
       }
       for (Chunk chunk : job.splits.chunks(split)) {

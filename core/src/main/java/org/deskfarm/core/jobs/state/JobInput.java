@@ -230,9 +230,12 @@ public final class JobInput {
         files.deadRows().fileKey(object), () -> files.manifest(file(split)).head().getKey());
   }
 
-  /** The object with the dead rows of the split's file, or 0. */ public long vector(int split) { return files.deadRows().isEmpty() ? 0 : files.vectorObject(file(split)); }
+  /** The object with the dead rows of the split's file, or 0. */
+  public long vector(int split) {
+    return files.deadRows().isEmpty() ? 0 : files.vectorObject(file(split));
+  }
 
- /** If so, {@link #chunks} has only the split's own, and any {@link #vector}. */
+  /** If so, {@link #chunks} has only the split's own, and any {@link #vector}. */
   public boolean selfContained(int split) {
     if (generators > 0) {
       return false;

@@ -19,6 +19,7 @@ import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.state.Put;
 import org.deskfarm.core.store.state.Salvages;
+import org.deskfarm.core.store.state.SnapshotCopies;
 import org.deskfarm.core.store.state.Spellings;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
@@ -29,6 +30,7 @@ import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Restore;
 import org.deskfarm.format.wire.RightsChange;
 import org.deskfarm.format.wire.SnapshotChange;
+import org.deskfarm.format.wire.SnapshotCopied;
 import org.deskfarm.format.wire.StoreRecord;
 
 /**
@@ -102,7 +104,13 @@ final class Decisions {
                 "these schemas", Footprint.ofMessage(asked.getKeepSchemas().getSerializedSize()));
         case REMOVE -> resolve(asked.getRemoveBuilder(), user);
         case CHANGE_RIGHTS -> respell(asked.getChangeRightsBuilder());
-        case CHANGE_SNAPSHOT -> checkSnapshot(asked.getChangeSnapshotBuilder());
+        case CHANGE_SNAPSHOT -> {
+          if (asked.getChangeSnapshot().getRestore()) {
+            asked.setSnapshotCopied(restore(asked.getChangeSnapshot(), user));
+          } else {
+            checkSnapshot(asked.getChangeSnapshotBuilder());
+          }
+        }
         case RESTORE_STEP -> {
           if (asked.getRestoreStep().hasBegin()) {
             memory.check(
@@ -170,6 +178,13 @@ final class Decisions {
   private boolean isScarce(long code) {
     List<PeerRecord> present = locator.present(code).stream().map(holder -> holder.peer).toList();
     return present.size() < 2 || members.confinedToASite(present);
+  }
+
+  private SnapshotCopied restore(SnapshotChange asked, Identity user) {
+    var copies = new SnapshotCopies(catalogue);
+    SnapshotCopied copied = copies.decide(spelling(asked.getPath()), asked.getName(), user);
+    memory.check("this restore", copies.weigh(copied));
+    return copied;
   }
 
   private void checkSnapshot(SnapshotChange.Builder change) {

@@ -216,6 +216,7 @@ public final class Catalogue implements JobStorage {
       case EMPTY_TRASH -> tell(reply, changes.emptyTrash(record.getEmptyTrash(), user));
       case CHANGE_RIGHTS -> tell(reply, new Rights(names).apply(record.getChangeRights(), user));
       case CHANGE_SNAPSHOT -> names.snapshots.apply(record.getChangeSnapshot(), user);
+      case SNAPSHOT_COPIED -> new SnapshotCopies(this).apply(record.getSnapshotCopied());
       case RESTORE_STEP -> restoration.apply(record.getRestoreStep(), user);
       case SALVAGE -> new Salvages(this).apply(record.getSalvage(), user);
       case DISCARD_UNNAMED -> {

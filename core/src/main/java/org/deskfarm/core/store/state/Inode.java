@@ -238,6 +238,28 @@ public final class Inode {
     return copy;
   }
 
+  /**
+   * A copy with new folders and new files. Each file is of the same commit, and so of the same
+   * tags.
+   */
+  Inode twin(String newOwner, long date) {
+    var twin = new Inode(newOwner, isFolder() ? date : createdMillis, manifest);
+    twin.origin = origin;
+    if (!isFolder()) {
+      twin.birth = birth;
+      twin.preparation = preparation;
+      twin.stamp = stamp;
+      twin.place = place;
+    }
+    children.forEach(
+        (name, child) -> {
+          Inode copied = child.twin(newOwner, date);
+          twin.adopt(name, copied);
+          twin.size += copied.size;
+        });
+    return twin;
+  }
+
   /** Whether all under it has just its rights. Checks stop at such a folder, however large. */
   boolean isUniform() {
     if (uniform == null) {

@@ -96,6 +96,9 @@ public final class Reads {
         if (request.getColumns()) {
           part.setColumns(manifest.columns());
         }
+        if (part.getTable().hasLoads() && !request.getLoads()) {
+          part.getTableBuilder().getLoadsBuilder().clear();
+        }
         PackedManifest text = manifest.unpacked();
         NamedFile.Builder file = NamedFile.newBuilder().setPath(path);
         if (listed(manifest) < manifest.chunkCount()) {

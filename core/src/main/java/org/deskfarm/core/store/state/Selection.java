@@ -210,7 +210,10 @@ public final class Selection {
         if (InputNames.isInput(part)) {
           addLogs(folder.path(), folder.node(), logsPassed);
         }
-        List<Spot> children = children(folder, part, whole);
+        List<Spot> children =
+            !whole && NamePattern.isPattern(part) && TableFolder.is(folder.node())
+                ? List.of()
+                : children(folder, part, whole);
         if (whole
             && folder.node().isFolder()
             && !clearance.reads(folder.audience())

@@ -53,6 +53,11 @@ final class SnapshotRights {
         snapshot.node());
   }
 
+  /** Whether it has something of another owner's that not everyone may read. */
+  boolean hasLimits(Kept snapshot) {
+    return !limits(snapshot).isEmpty();
+  }
+
   /** Whether it has something of another owner's that this principal may not read. */
   boolean isLimitedAgainst(Kept snapshot, String principal) {
     return !Audience.ofSnapshot(

@@ -174,6 +174,9 @@ public final class TableFeed implements BlockSource, Closeable {
       target.place = names.indexOf(columns.get(column).getName());
       if (target.place >= 0) {
         present.add(target);
+      } else if (target.type.getName().equals(table.getPathColumn())) {
+        absent.put(
+            target, Optional.of(new FolderValue(table.getPathColumn(), source.path(), true)));
       } else if (table.getShowsHidden() && target.type.getName().equals(TableNames.ROW)) {
         positions = target;
       } else {

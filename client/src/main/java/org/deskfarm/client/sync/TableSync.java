@@ -1,0 +1,272 @@
+package org.deskfarm.client.sync;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.deskfarm.client.Names;
+import org.deskfarm.client.Progress;
+import org.deskfarm.client.Store;
+import org.deskfarm.client.get.NotATable;
+import org.deskfarm.client.put.PutReadings;
+import org.deskfarm.client.put.SourceFile;
+import org.deskfarm.client.table.TableLoader;
+import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.format.Digests;
+import org.deskfarm.format.schema.ColumnTypes;
+import org.deskfarm.format.wire.Entry;
+import org.deskfarm.format.wire.StampedFile;
+import org.deskfarm.format.wire.TableDefinition;
+import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sync into a declared table. An ordinary sync stages some days' new files, one commit moves
+ * their rows into the table, and the staged files are purged. The table notes what it has loaded.
+ */
+public final class TableSync {
+  /** A commit's list of its files travels in its job. */
+  private static final int MOST_FILES = 2_000;
+
+  private static final long MOST_BYTES = 16_000_000_000L;
+
+  private final Store store;
+  private final Names names;
+  private final TableLoader loader;
+  private final SyncSource source;
+  private final String table;
+  private final SyncOptions options;
+  private final Consumer<IOException> faults;
+  private final SyncTally tally = new SyncTally();
+  private final Set<String> told = new HashSet<>();
+
+  /** At the top, where any user may write. Its name has no digit, which could pass for a date. */
+  private final String stagingPrefix;
+
+  private final String staging;
+
+  /** It goes on past a bad file, which {@code faults} is told of. */
+  public TableSync(
+      Store store,
+      Names names,
+      TableLoader loader,
+      SyncSource source,
+      String table,
+      SyncOptions options,
+      Consumer<IOException> faults) {
+    this.store = store;
+    this.names = names;
+    this.loader = loader;
+    this.source = source;
+    this.table = table;
+    this.options = options;
+    this.faults = faults;
+    stagingPrefix =
+        "/_sync-" + letters(Digests.of(table + "\0" + source + "\0" + options.part())) + "-";
+    staging = stagingPrefix + letters(new SecureRandom().nextLong());
+  }
+
+  /**
+   * What was committed stays if this throws.
+   *
+   * @param reloads a loaded file that has changed takes the place of its rows
+   */
+  public SyncTally run(boolean reloads, Progress progress)
+      throws IOException, InterruptedException {
+    TableLoader.Ledger ledger = loader.ledger();
+    SourceListing listing = source.list();
+    SyncPlan.requireMarkers(source, listing, options);
+    var plan = new LoadPlan(table, ledger.loaded(), listing, options, reloads);
+    tally.unchanged = plan.unchanged;
+    tally.skippedLinks = listing.skippedLinks;
+    listing.faults.forEach(
+        (name, why) -> {
+          if (options.part().has(plan.keyOf(name))) {
+            tell(why);
+          }
+        });
+    purgeStaged();
+    try {
+      Set<String> batch = new TreeSet<>();
+      long files = 0;
+      long bytes = 0;
+      for (var step : plan.steps.entrySet()) {
+        List<SourceFile.Rereadable> due = step.getValue().due;
+        step.getValue().faults.forEach(this::tell);
+        if (!step.getValue().faults.isEmpty()) {
+          tally.heldBack += due.size();
+        } else if (!due.isEmpty() || !step.getValue().touched.isEmpty()) {
+          files += due.size() + step.getValue().touched.size();
+          bytes += due.stream().mapToLong(SourceFile::size).sum();
+          if (!batch.isEmpty() && (files > MOST_FILES || bytes > MOST_BYTES)) {
+            load(plan, batch, ledger.head().getDefinition(), progress);
+            batch.clear();
+            files = due.size() + step.getValue().touched.size();
+            bytes = due.stream().mapToLong(SourceFile::size).sum();
+          }
+          batch.add(step.getKey());
+        }
+      }
+      load(plan, batch, ledger.head().getDefinition(), progress);
+    } finally {
+      purgeStaged();
+    }
+    return tally;
+  }
+
+  private void load(LoadPlan plan, Set<String> keys, TableDefinition definition, Progress progress)
+      throws IOException, InterruptedException {
+    Map<String, StampedFile> staged = stage(plan, keys, definition, progress);
+    Map<String, String> misfits = staged.isEmpty() ? Map.of() : loader.misfits(staging, definition);
+    List<List<TableLoader.Arriving>> days = new ArrayList<>();
+    for (String key : keys) {
+      LoadPlan.Step step = requireNonNull(plan.steps.get(key));
+      List<TableLoader.Arriving> day = new ArrayList<>();
+      for (SourceFile.Rereadable file : step.due) {
+        StampedFile copy = staged.remove(file.name());
+        String misfit = misfits.get(Paths.join(staging, file.name()));
+        if (misfit != null) {
+          tell(new IOException(misfit));
+        } else if (Stamp.on(copy, file) != null) {
+          arrive(plan, file, copy, day);
+        }
+      }
+      if (day.size() < step.due.size()) {
+        tally.heldBack += day.size();
+        day.clear();
+      }
+      step.touched.forEach(file -> arrive(plan, file, null, day));
+      if (!day.isEmpty()) {
+        days.add(day);
+      }
+    }
+    for (String misfit : misfits.keySet()) {
+      var _ = names.remove(misfit, false, true);
+    }
+    commit(days);
+    purgeStaged();
+  }
+
+  private void arrive(
+      LoadPlan plan,
+      SourceFile.Rereadable file,
+      @Nullable StampedFile staged,
+      List<TableLoader.Arriving> day) {
+    try {
+      day.add(new TableLoader.Arriving(plan.entry(file), plan.earlier(file.name()), staged));
+    } catch (IOException fault) {
+      tell(fault);
+    }
+  }
+
+  /** Only a job can find a bad row, so the days of one that fails are tried again in halves. */
+  private void commit(List<List<TableLoader.Arriving>> days)
+      throws IOException, InterruptedException {
+    List<TableLoader.Arriving> files = days.stream().flatMap(List::stream).toList();
+    if (files.isEmpty()) {
+      return;
+    }
+    try {
+      tally.changedRows += loader.load(staging, files);
+      for (TableLoader.Arriving file : files) {
+        tally.stored += file.staged() == null ? 0 : 1;
+        tally.storedBytes += file.staged() == null ? 0 : file.entry().getSize();
+      }
+    } catch (NotATable why) {
+      if (days.size() > 1) {
+        commit(days.subList(0, days.size() / 2));
+        commit(days.subList(days.size() / 2, days.size()));
+      } else {
+        String others = files.size() > 1 ? " or another file of its day" : "";
+        tell(
+            new IOException(
+                Paths.join(staging, files.getFirst().entry().getName())
+                    + others
+                    + " can't be loaded: "
+                    + why.getMessage()));
+      }
+    }
+  }
+
+  /** Gives what has been staged, by name. */
+  private Map<String, StampedFile> stage(
+      LoadPlan plan, Set<String> keys, TableDefinition definition, Progress progress)
+      throws IOException, InterruptedException {
+    List<SourceFile.Rereadable> due =
+        keys.stream().flatMap(key -> requireNonNull(plan.steps.get(key)).due.stream()).toList();
+    Map<String, StampedFile> staged = new HashMap<>();
+    if (due.isEmpty()) {
+      return staged;
+    }
+    var part = new PartOfSource(source, plan, keys, due);
+    var asStaged =
+        new SyncOptions(
+            options.put().readAs(readings(definition)),
+            SyncOptions.Missing.KEEP,
+            Set.of(),
+            Set.of(),
+            false,
+            options.unended(),
+            options.together(),
+            SyncOptions.Part.ALL,
+            options.settle());
+    SyncTally sent = store.sync(part, staging, asStaged).run(progress, this::tell);
+    tally.heldBack += sent.heldBack;
+    tally.emptyRows = tally.emptyRows.plus(sent.emptyRows);
+    names.stamps(staging).forEach(file -> staged.put(file.getName(), file));
+    return staged;
+  }
+
+  /** The put then refuses any value that its column can't hold as it is written. */
+  private PutReadings readings(TableDefinition definition) {
+    TextOptions.Builder reading =
+        Objects.requireNonNullElse(
+            options.put().readings().given(), TextOptions.getDefaultInstance())
+            .toBuilder();
+    definition.getColumnsList().stream()
+        .filter(column -> ColumnTypes.DECLARABLE.contains(column.getType()))
+        .forEach(reading::addTypes);
+    // Each file's names are held against the table's.
+    return PutReadings.forTable(reading.setHasHeader(reading.getColumnsCount() == 0).build());
+  }
+
+  /** Also what an interrupted run of this very sync has left. */
+  private void purgeStaged() throws IOException, InterruptedException {
+    for (Entry entry : names.list(Paths.ROOT)) {
+      if (entry.getPath().startsWith(stagingPrefix)) {
+        var _ = names.remove(entry.getPath(), true, true);
+      }
+    }
+  }
+
+  private void tell(IOException fault) {
+    String message = String.valueOf(fault.getMessage());
+    if (told.add(message)) {
+      tally.faults++;
+      faults.accept(
+          message.contains(staging) || message.contains("--types")
+              ? new IOException(
+                  message.replace(staging, source.toString()).replace("--types", table))
+              : fault);
+    }
+  }
+
+  private static String letters(long bits) {
+    return HexFormat.of()
+        .toHexDigits(bits)
+        .chars()
+        .mapToObj(digit -> Character.toString('a' + Character.digit(digit, 16)))
+        .collect(joining());
+  }
+}
