@@ -13,7 +13,7 @@ import org.deskfarm.net.BulkStream;
  */
 final class Lags {
   /** A peer that moves 5 MB/s is never too slow. */
-  private static final double TOLERABLE_MILLIS_PER_MB = 200;
+  static final double TOLERABLE_MILLIS_PER_MB = 200;
 
   /** Reads across floors are paced at the other end, so with none to compare they get longer. */
   private static final double PACED_MILLIS_PER_MB = 2_000;

@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.deskfarm.format.object.ObjectIndex;
 import org.deskfarm.format.wire.Copy;
@@ -44,10 +43,9 @@ public interface LocalStore {
 
   /**
    * Verifies, keeps and syncs the object in {@code file}, which stays where it is. It fails if the
-   * copy is no longer {@code wanted} by then.
+   * writer no longer waits by then.
    */
-  void adopt(ObjectRef object, Path file, BooleanSupplier wanted)
-      throws IOException, InterruptedException;
+  void adopt(ObjectRef object, Path file, Writer writer) throws IOException, InterruptedException;
 
   /** Tells the coordinator of a copy that no writer will report. False if it isn't held. */
   boolean announce(long id);
@@ -57,6 +55,23 @@ public interface LocalStore {
 
   /** The same. If the copy passes, {@code digest} has heard the start of its SHA-256. */
   Condition check(long id, LongConsumer digest) throws InterruptedException;
+
+  /** A disk or a peer that takes no longer over these bytes is never too slow. */
+  static long tolerableMillis(long bytes) {
+    return (long) (Lags.TOLERABLE_MILLIS_PER_MB * (1 + bytes / 1e6));
+  }
+
+  /** Whoever waits for a copy to be synced. */
+  interface Writer {
+    Writer PATIENT = () -> true;
+
+    long TICK_MILLIS = Ticks.MILLIS;
+
+    boolean waits();
+
+    /** For the last tick, the copy has stood in the queue of a disk that is only busy. */
+    default void excuse() throws IOException {}
+  }
 
   /** What a reading of a copy found. */
   enum Condition {
@@ -105,6 +120,6 @@ public interface LocalStore {
     void write(ByteBuffer bytes) throws IOException;
 
     /** Returns once the whole object would survive a power cut. */
-    void commit() throws IOException, InterruptedException;
+    void commit(Writer writer) throws IOException, InterruptedException;
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * its own disk, against the holders that it sends to. A sync can't be interrupted, so it runs on a
  * thread that nobody need wait for.
  */
-final class OwnCopy {
+final class OwnCopy implements LocalStore.Writer {
   /** Once the others have their copies, it gets this long, and twice the time that they took. */
   private static final long GRACE_NANOS = MILLISECONDS.toNanos(300);
 
@@ -62,6 +62,11 @@ final class OwnCopy {
     return outcome;
   }
 
+  @Override
+  public boolean waits() {
+    return wanted;
+  }
+
   /** Unless it is held already, it leaves no trace. */
   void abandon() {
     wanted = false;
@@ -69,7 +74,7 @@ final class OwnCopy {
 
   private void keep(LocalStore local, ObjectRef object, Path file) {
     try {
-      local.adopt(object, file, () -> wanted);
+      local.adopt(object, file, this);
       outcome = WriteOutcome.newBuilder().addCopies(local.identity()).build();
     } catch (DamagedObjectException e) {
       damage = e;

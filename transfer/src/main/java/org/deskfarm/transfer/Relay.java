@@ -7,9 +7,10 @@ import org.deskfarm.net.BulkStream;
 
 /**
  * A holder's onward part of a chained write. For each tick in which it waits for the next holder,
- * it sends its writer an empty message, so that only the peer that is slow is taken for slow.
+ * or for its turn at a sound disk, it sends its writer an empty message, so that only the peer that
+ * is slow is taken for slow.
  */
-final class Relay implements AutoCloseable {
+final class Relay implements LocalStore.Writer, AutoCloseable {
   private final BulkStream writer;
   private final Chain onward;
   private volatile boolean waiting = true;
@@ -20,7 +21,7 @@ final class Relay implements AutoCloseable {
   Relay(Holders holders, WriteObject request, BulkStream writer) throws IOException {
     this.writer = writer;
     if (request.getHasty() && request.getOnwardCount() > 0) {
-      holders.ticks().repeat(this::excuse);
+      holders.ticks().repeat(this::excuseNextHolder);
     }
     try {
       onward = new Chain(holders, request.getObject(), request.getOnwardList(), request.getHasty());
@@ -48,6 +49,16 @@ final class Relay implements AutoCloseable {
   }
 
   @Override
+  public boolean waits() {
+    return !writer.progress().ended();
+  }
+
+  @Override
+  public void excuse() throws IOException {
+    writer.sendMessage(new byte[0]);
+  }
+
+  @Override
   public void close() {
     stopExcusing();
     onward.close();
@@ -57,10 +68,10 @@ final class Relay implements AutoCloseable {
     closed = true;
   }
 
-  private synchronized boolean excuse() {
+  private synchronized boolean excuseNextHolder() {
     try {
       if (waiting && !closed) {
-        writer.sendMessage(new byte[0]);
+        excuse();
       }
       return !closed;
     } catch (IOException writerLeft) {

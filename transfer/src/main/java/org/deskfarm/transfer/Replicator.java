@@ -15,13 +15,19 @@ import org.deskfarm.core.transfer.WritePlan;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.HolderFailure;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.StoredObject;
+import org.deskfarm.format.wire.WriteOutcome;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Carries out a {@link WritePlan} for each object, along chains of peers. */
 final class Replicator {
+  private static final Logger log = LoggerFactory.getLogger(Replicator.class);
+
   /** More than a client or a peer writes at once. */
   private static final int MOST_REFUSED = 1_024;
 
@@ -115,6 +121,8 @@ final class Replicator {
       send(List.of(local.identity().getPeer()));
       if (copy.keepsUp()) {
         awaitOwnCopy();
+      } else {
+        log.debug("A write leaves this PC: its disk is far slower than others");
       }
     }
 
@@ -141,7 +149,12 @@ final class Replicator {
       }
       try (var chain = new Chain(holders, object, targets, plan.beginChain(targets))) {
         chain.send(content);
-        plan.chainEnded(chain.outcome());
+        WriteOutcome outcome = chain.outcome();
+        if (outcome.hasFailure()) {
+          HolderFailure failure = outcome.getFailure();
+          log.debug("A write leaves {}: {}", failure.getPeer(), failure.getReason());
+        }
+        plan.chainEnded(outcome);
       }
     }
   }

@@ -83,7 +83,7 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
     files.write(whole, object.getSize(), bytes);
     if (local != null) {
       try {
-        local.adopt(object, whole, () -> true);
+        local.adopt(object, whole, LocalStore.Writer.PATIENT);
         local.announce(object.getId());
       } catch (IOException e) {
         log.info("Could not keep a rebuilt object: {}", e.getMessage());

@@ -83,7 +83,7 @@ public final class TransferServer implements Streams.Handler {
                 onward.send(next -> next.send(block.duplicate()));
                 incoming.write(block);
               });
-      incoming.commit();
+      incoming.commit(onward);
       if (request.getAnnounce()) {
         store.announce(object.getId());
       }

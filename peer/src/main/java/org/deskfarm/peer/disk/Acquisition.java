@@ -57,7 +57,7 @@ final class Acquisition {
   private ObjectRef keep(ObjectRef object, Bytes bytes) throws IOException, InterruptedException {
     try (LocalStore.Incoming incoming = store.receive(object, () -> wanted)) {
       bytes.writeTo(incoming::write);
-      incoming.commit();
+      incoming.commit(LocalStore.Writer.PATIENT);
       return object;
     }
   }

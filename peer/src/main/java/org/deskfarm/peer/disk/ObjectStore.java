@@ -2,6 +2,7 @@ package org.deskfarm.peer.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -46,6 +47,7 @@ final class ObjectStore implements LocalStore {
   final Readings readings;
   final OpenRuns runs;
   final ShippedCopies shipped;
+  private final SyncQueue syncs = new SyncQueue(() -> NANOSECONDS.toMillis(System.nanoTime()));
   private final Loans loans = new Loans();
 
   /** A second sync of a file succeeds without writing what the first could not. */
@@ -139,13 +141,13 @@ final class ObjectStore implements LocalStore {
   }
 
   @Override
-  public void adopt(ObjectRef object, Path file, BooleanSupplier wanted)
+  public void adopt(ObjectRef object, Path file, Writer writer)
       throws IOException, InterruptedException {
     Path temporary = folder.newTemporary();
     if (adoptedSyncFailed || !link(temporary, file)) {
-      try (Incoming incoming = receive(object, wanted)) {
+      try (Incoming incoming = receive(object, writer::waits)) {
         read(file).writeTo(incoming::write);
-        incoming.commit();
+        incoming.commit(writer);
       }
       return;
     }
@@ -153,8 +155,8 @@ final class ObjectStore implements LocalStore {
       holdings.promise(object.getSize(), 0);
       try {
         read(temporary).checkedBy(ObjectVerifier.ofObject(object.getId())).writeTo(_ -> {});
-        syncAdopted(channel);
-        var _ = install(object, temporary, wanted);
+        syncs.run(object.getSize(), writer, () -> syncAdopted(channel));
+        var _ = install(object, temporary, writer::waits);
       } finally {
         holdings.release(object.getSize(), 0);
       }
@@ -440,12 +442,12 @@ final class ObjectStore implements LocalStore {
     }
 
     @Override
-    public void commit() throws IOException, InterruptedException {
+    public void commit(Writer writer) throws IOException, InterruptedException {
       verifier.finish();
       if (left != 0) {
         throw new DamagedObjectException(object.getId(), "it is not of the size that was stated");
       }
-      volume.syncFile(file);
+      syncs.run(object.getSize(), writer, () -> volume.syncFile(file));
       file.close();
       installed = install(object, temporary, wanted);
     }

@@ -30,6 +30,7 @@ import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.format.wire.StoredObject;
+import org.deskfarm.transfer.Parallel;
 import org.deskfarm.transfer.Transfers;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -185,6 +186,26 @@ class WritingTest extends OfficeTest {
 
     assertThat(office.record(stored)).containsExactlyInAnyOrder("0", "1", "2");
     assertThat(peer(2).fileOf(sample.id())).hasBinaryContent(sample.array());
+  }
+
+  @Test
+  void writesThatAreGivenUpInADisksQueueAreNeverSynced() throws Exception {
+    open("aaaa");
+    var disk = new CountDownLatch(1);
+    peer(1).volume.maySync = disk;
+    List<Sample> samples = new ArrayList<>();
+    while (samples.size() < 5) {
+      samples.add(Sample.of(4_300_000));
+    }
+    try {
+      Parallel.forEach(samples, sample -> assertThat(office.put(sample)).doesNotContain("1"));
+      eventually(() -> peer(1).root.resolve("incoming").toFile().list().length <= 2);
+    } finally {
+      disk.countDown();
+    }
+
+    eventually(() -> isEmpty(peer(1).root.resolve("incoming")));
+    assertThat(peer(1).volume.steps).filteredOn("sync file"::equals).hasSizeLessThanOrEqualTo(2);
   }
 
   @Test
