@@ -37,4 +37,4 @@ The machine had a load of 70, which about doubles them, so trust only the shares
 | **Spare buffers by size class, and 48 MB of them** | Their sizes collided in a hash map, and 16 MB held few streams. Built. It can gain 1.5% at most, which is below what could be measured |
 
 What is left is spread thin. The kernel has the largest parts: switching threads, and zeroing pages for the file cache. A write wakes four threads on each of three PCs,
-in code that only the quick compiler has seen. The next thing to try is fewer hand-overs: one stream for a whole shelf, in place of one for each run.
+in code that only the quick compiler has seen. [A later profile of real peers](serving-pieces.md#where-the-rest-goes) agreed, and found more in gathering.

@@ -67,15 +67,20 @@ final class Chain implements AutoCloseable {
 
   /** Waits until each target has synced its copy or one has failed. */
   WriteOutcome outcome() throws IOException {
+    return outcome(() -> {});
+  }
+
+  /** {@code excused} hears of each tick that a target has accounted for. */
+  WriteOutcome outcome(Runnable excused) throws IOException {
     if (targets.isEmpty()) {
       return WriteOutcome.getDefaultInstance();
     }
     if (stream != null) {
       try {
         byte[] answer;
-        do {
-          answer = stream.receiveMessage();
-        } while (answer.length == 0); // An empty one is a relay's excuse.
+        while ((answer = stream.receiveMessage()).length == 0) {
+          excused.run();
+        }
         return WriteOutcome.parseFrom(answer);
       } catch (BulkStream.Broken e) {
         problem = String.valueOf(e.getMessage());

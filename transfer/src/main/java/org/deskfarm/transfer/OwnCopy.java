@@ -24,6 +24,7 @@ final class OwnCopy implements LocalStore.Writer {
 
   private final PeerChooser peers;
   private final String self;
+  private final Runnable queued;
   private final long beganAt = System.nanoTime();
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile boolean wanted = true;
@@ -34,8 +35,9 @@ final class OwnCopy implements LocalStore.Writer {
   private @Nullable DamagedObjectException damage;
   private @Nullable RuntimeException bug;
 
-  OwnCopy(LocalStore local, PeerChooser peers, ObjectRef object, Path file) {
+  OwnCopy(LocalStore local, PeerChooser peers, ObjectRef object, Path file, Runnable queued) {
     this.peers = peers;
+    this.queued = queued;
     self = local.identity().getPeer();
     outcome = Chain.failure(self, "it could not keep its own copy");
     PooledThread.execute(() -> keep(local, object, file));
@@ -65,6 +67,14 @@ final class OwnCopy implements LocalStore.Writer {
   @Override
   public boolean waits() {
     return wanted;
+  }
+
+  /**
+   * It is left all the same if the others' queues are far shorter, which costs the disk nothing.
+   */
+  @Override
+  public void excuse() {
+    queued.run();
   }
 
   /** Unless it is held already, it leaves no trace. */

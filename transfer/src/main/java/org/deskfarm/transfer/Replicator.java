@@ -44,7 +44,8 @@ final class Replicator {
 
   StoredObject store(ObjectRef object, ByteBuffer bytes, Place wish)
       throws IOException, InterruptedException {
-    return new Write(object, wish, null, stream -> stream.send(bytes.duplicate())).carryOut();
+    return new Write(object, wish, null, stream -> stream.send(bytes.duplicate()), () -> {})
+        .carryOut();
   }
 
   StoredObject store(ObjectRef object, Path file, Place wish, LongConsumer progress)
@@ -54,7 +55,11 @@ final class Replicator {
         throw new DamagedObjectException(object.getId(), "its file has the wrong size");
       }
       return new Write(
-              object, wish, file, stream -> stream.send(channel, 0, object.getSize(), progress))
+              object,
+              wish,
+              file,
+              stream -> stream.send(channel, 0, object.getSize(), progress),
+              () -> progress.accept(0))
           .carryOut();
     }
   }
@@ -77,11 +82,14 @@ final class Replicator {
     private final WritePlan plan;
     private final @Nullable Path file;
     private final Chain.Content content;
+    private final Runnable queued;
 
     /** Until its outcome is in the plan. */
     private @Nullable OwnCopy own;
 
-    Write(ObjectRef object, Place wish, @Nullable Path file, Chain.Content content) {
+    Write(
+        ObjectRef object, Place wish, @Nullable Path file, Chain.Content content, Runnable queued) {
+      this.queued = queued;
       this.file = file;
       this.object = object;
       this.content = content;
@@ -116,7 +124,7 @@ final class Replicator {
     /** This peer syncs its own copy while the others receive theirs, and is left if it is slow. */
     private void sendBesideOwnCopy(LocalStore local, Path source)
         throws IOException, InterruptedException {
-      var copy = new OwnCopy(local, holders.chooser(), object, source);
+      var copy = new OwnCopy(local, holders.chooser(), object, source, queued);
       own = copy;
       send(List.of(local.identity().getPeer()));
       if (copy.keepsUp()) {
@@ -144,12 +152,12 @@ final class Replicator {
       LocalStore local = holders.local();
       // The floor that was asked for may have too few peers, and then this one is as good as any.
       if (file != null && local != null && targets.removeIf(holders::isSelf)) {
-        own = own != null ? own : new OwnCopy(local, holders.chooser(), object, file);
+        own = own != null ? own : new OwnCopy(local, holders.chooser(), object, file, queued);
         awaitOwnCopy();
       }
       try (var chain = new Chain(holders, object, targets, plan.beginChain(targets))) {
         chain.send(content);
-        WriteOutcome outcome = chain.outcome();
+        WriteOutcome outcome = chain.outcome(queued);
         if (outcome.hasFailure()) {
           HolderFailure failure = outcome.getFailure();
           log.debug("A write leaves {}: {}", failure.getPeer(), failure.getReason());

@@ -76,7 +76,8 @@ public final class Transfers {
    *
    * @param wish the purpose, and perhaps the floor, that the coordinator is to place it by. This
    *     peer keeps a copy unless that is another floor
-   * @param progress hears each number of bytes that is sent
+   * @param progress hears each number of bytes that is sent, and 0 for as long as a copy stands in
+   *     the queue of a sound disk
    */
   public StoredObject store(ObjectRef object, Path file, Place wish, LongConsumer progress)
       throws IOException, InterruptedException {

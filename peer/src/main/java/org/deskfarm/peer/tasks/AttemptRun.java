@@ -207,7 +207,8 @@ final class AttemptRun implements Runnable {
     LongConsumer progress =
         bytes -> {
           crossingBytes.addAndGet(output.crosses() ? -bytes : 0);
-          count(bytes);
+          // Or the leader would take a queue for a standstill, and lengthen it with a backup.
+          count(Math.max(1, bytes));
         };
     if (Long.compareUnsigned(object.getId() - task.getAttempt(), ObjectIds.PER_ATTEMPT) >= 0) {
       throw new DamagedObjectException(object.getId(), "its id is not one of this attempt's");

@@ -1,0 +1,52 @@
+# Keeping slow disks full
+
+## The problem
+
+On the Load bed over 200 maps queued to store, for up to 30 s, while the median disk wrote at two thirds of its cap. The guess was that disks
+stood idle between syncs. **They were busy with writes that nobody wanted.**
+
+Twelve local peers had their writes capped at 5 MB/s each. The risk job on 1.8 GB should take their disks 12 s. It took 77 and 82 s, and each disk wrote for about 50.
+A smaller job's logs showed why. Its 48 maps left a holder 80 times as "far slower than other peers", and left their own disk 38 times.
+
+A writer [judges a holder](gray-failures.md) by how long it is kept waiting, and couldn't tell a queue from an illness. Every write was synced as soon as it had arrived, so a write
+that was given up was still written, and then written again elsewhere. That lengthened the queues, which made more writers leave. Their complaints also had healthy peers avoided, and once the leader replaced.
+
+## What was built
+
+- **A disk takes two syncs at a time,** or up to 8 MB. The others wait in the page cache, smaller ones first, and those under 256 kB don't wait.
+- **A write whose writer has left is dropped from the queue,** so leaving costs the disk nothing.
+- **A holder excuses the wait** for each tenth of a second in which its disk is keeping up with 5 MB/s, as a relay already did for the next holder. A disk that is slower, or hung, excuses nothing and is left as before.
+- **An excuse counts as the attempt's progress,** so the leader starts no backup for a map that is only standing in line.
+
+Writers still choose among their depots by the whole wait, so a long queue gets fewer new runs.
+
+## What it gained
+
+The bed is Load in miniature: 13 real peers, 256 maps with runs of 630 kB, and disks of 1.75 MB/s, so a run takes a disk 0.36 s, as on Load.
+Every size in the rules was scaled down alike, by 57. Ports were not capped. The disks' limit is about 28 s. These are single runs on a busy machine.
+
+| | Syncs at once, as before | The queue |
+|---|--:|--:|
+| The job, s | 60.5 | 35.7 |
+| Maps done, s | 54.8 | 30.1 |
+| Each disk's writing, s | 34 to 52 | 29 to 34 |
+| Writes that left a holder; their own disk | 221; 28 | 0; 0 |
+| Backups | 36 | 122 |
+
+With the queue the disks wrote at their cap from the fourth second to the 28th. The first run also lost its leader for 19 s. The peers shared one file system, in which a capped
+write can hold up another peer's, so the bed may overstate the old collapse. **Load itself has not been run again.**
+
+## What failed
+
+- **Two beds that measured nothing.** Local peers know that they share cores, so on four cores only two of them ran maps. Their own copies made two disks twice as busy as the rest,
+  and we looked for the cause in the depots' lists. There the queue gained nothing: 59.6 s against 56.4.
+- **Excusing a writer's own queue.** That bed did show that a writer whose own disk is far behind its depots' should leave it. That now costs only one more copy across the network.
+- **The queue alone brought on backups.** Writes that shared the disk had all ended together. In a queue some end early, and the rest looked late.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| A holder refuses a write before its bytes are sent | With the disks full and even there is nothing left for it to gain |
+| Syncing every few megabytes as they arrive | It ties a chain to its slowest disk. The next sync in the queue already keeps the disk busy |
+| A limit on a PC's maps that wait to be stored | It would keep fewer finished maps at risk, and less in the page cache, but no disk would write sooner |

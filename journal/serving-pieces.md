@@ -1,0 +1,64 @@
+# Serving and gathering pieces
+
+## The problem
+
+On 4,000 peers the job has 58 million pieces of 1.6 kB, or 72,000 for each GB of input. For each, a depot opened the run, read and checked its index of 6 kB, read the piece and closed the file.
+The home made two calls on the stream and one write. On 1,000 real peers, whose pieces are four times as large, the two ends' threads had 17% of the peers' profile.
+
+`bench/fan-in` plays one PC against stand-ins, with a peer's compiler. The figures are CPU µs for a piece of 1.6 kB, warm, in requests for 100, with TLS, the kernel and the file's write.
+The machine was busy, so compare only neighbours.
+
+| Change | Depot | Home |
+|---|--:|--:|
+| Before | 24, 25 | 16, 16 |
+| Runs stay open with their indexes; one write for a batch; a request and its data, or an answer and its close, share a packet; readers are woken once for each read of the socket | 7.3, 7.9 | 7.1, 7.1 |
+| The same, under more load | 9.8, 10.9, 9.8, 9.9 | 9.8, 10.3, 9.1, 8.7 |
+| Lengths in lists ahead of their pieces; one note of use for a request | 9.4, 8.7, 8.2, 9.6 | 8.8, 8.1, 8.1, 8.3 |
+
+So a piece costs a third of what it did, which by arithmetic is 1.9 s less for each GB on 4,000 peers. **A request still costs about 0.3 ms,** and with two pieces in each nothing was gained.
+So homes ask [in rounds](shelves.md) that bring many.
+
+Mapping the runs into memory would save the read, which is 40% of what the depot's thread has left. But a bad sector would then fault in the middle of a copy, and a hung disk would hold up the collector.
+
+## A spinning disk with little memory
+
+The PC's disk was capped at 120 operations and 120 MB a second, and its files were forced out of the page cache every second. It served 19,008 pieces of 90 kB from 48 runs,
+to homes of six adjacent ranges, and gathered as many. One run each.
+
+| | Seconds | Reads | Their size, kB |
+|---|--:|--:|--:|
+| Serving: a read for each piece, as before | 92 | 9,170 | 381 |
+| Adjacent pieces together, in reads of a frame | 60 | 6,724 | 371 |
+| **In one read of up to 2 MB** | **50** | **5,629** | **391** |
+| Gathering, which was already so | 5 | 1,383 writes | 1,061 |
+
+A second read just after the first makes Linux read ahead, into other homes' pieces, which are evicted before they are asked for. Even now it reads 2.2 GB to serve 1.7.
+
+**Serving misses its aim.** The disk could send those bytes in 14 s, and one seek for each home and run would take 26. With one range to a home it makes 104 kB reads, at 10 MB/s.
+No reading ahead can cure that: a depot sees a dozen of its hundreds of homes at a time. It is quick only while its runs are still in the page cache, which needs
+memory for what it stores in one round.
+
+## Where the rest goes
+
+On 1,000 real peers, before these changes, in % of the peers' samples. The profile spans the gaps between jobs too.
+
+| Part | % | What was done |
+|---|--:|---|
+| Network threads | 36 | Fewer packets and wake-ups, as above |
+| Serving and gathering | 17 | As above |
+| Holders' writes; of it, fresh pages | 10; 3 | Left |
+| Parity of the output | 5 | A block is cleared by copying, where the quick compiler filled it a byte at a time |
+| Copying input from a neighbour on the same machine | 2.7 | It is linked, and still checked |
+| Taking buffers, which were all freed every 5 s | 1.5 | Only those that stood idle are freed |
+| Syncing, renaming, creating and deleting runs | 3 | Left: [appending runs to one file](peer-costs.md) could save no more than this |
+| Checking copies; the directory's file; the compiler; the collector | 3; 3; 3; 2 | |
+
+The three small changes were not timed by themselves: each is below the noise.
+
+## Not built
+
+**A stream's work on one thread, with no Netty between it and TLS.** One warm hop of large pieces, from file to file, costs 4.5 CPU s/GB on this machine. Two thirds of that are BoringSSL (26%), the
+socket (15%) and the two files (26%). All the Java code, copying and waking that a rewrite could touch is the other third, and it would keep some. That is at most 3% of a job's CPU time,
+for replacing the code that tells a frozen PC from a slow one.
+
+**Writing one holder's copy past the page cache.** It would save 2% of the peers' time. But homes read from both depots of a pair, and reading only one would double that one's port.
