@@ -11,7 +11,7 @@ needed 540 MB copied, and in the exodus a third copy waited for seconds. When bo
 ## What was built
 
 - **In calm weather nothing is sent.** Once peers leave fast, by [the gauge that was there](renewal.md#the-choice), the leader tells each holder which of its runs it shares with whom, and names some successors. That holds for 20 s under any leader, and is renewed.
-- **Holders ping each other.** A crash is noticed in a round trip, and a sleeper in 1.25 s. A peer that finds that it has slept drops its shelves.
+- **Holders ping each other.** A crash is noticed in a round trip, and a sleeper in 1.25 s. A holder's first answer gets 3 s, for its handshake, and each false alarm makes a peer more patient. One that finds that it has slept drops its shelves.
 - **The first survivor names a successor** for about 10 MB at a time. That fetches the runs, tells the other holders, and tells the leader as of any copy.
 - **A successor is any peer,** unless no depot is left among the holders. So readers keep to few connections, and ten times as many peers share the work.
 - **Last copies go first,** at the sender and the successor, and have two of a successor's four turns to themselves. Each peer keeps to half of its port.

@@ -73,6 +73,8 @@ What this gains on real machines has not been measured here: the simulator charg
 A list is now rebuilt only when a depot has changed, which was 3 to 7% of the leader's thread, and writers that only hold leases get corrections too.
 Writers were told that a lopsided floor had one switch, so that its few other PCs wouldn't take a copy of everything. That put three copies on one switch where there was a choice, and is gone.
 A modelled job on 48 PCs and 2 had taken 76 s without it and 42 with it, so such a floor is slower again.
+Writers, holders that heal and the leader now judge a switch by one rule, `SwitchFit`. A writer asks the leader before it puts all three on one switch, unless the peers on others are a thousand times slower.
+The leader, when it is asked, still passes over a peer that is 500 MB ahead of its floor, as it does for files.
 
 ## The bytes across the trunk
 

@@ -27,6 +27,14 @@ final class Neighbours {
   /** By then the leader has stopped naming it, or it is back. */
   private static final long MEMORY_MILLIS = 10_000;
 
+  /** A first answer waits for a handshake, and a busy depot may have dozens to make at once. */
+  private static final long FIRST_ANSWER_MILLIS = 3_000;
+
+  /** Each false alarm adds this to the silence that is borne, until nobody is watched. */
+  private static final long MILLIS_PER_FALSE_ALARM = 250;
+
+  private static final long LONGEST_SILENCE_MILLIS = 4_000;
+
   private static final Message PING = Message.newBuilder().setPing(true).build();
   private static final Message PONG = Message.newBuilder().setPing(false).build();
 
@@ -34,6 +42,9 @@ final class Neighbours {
     final Contact contact;
     @Nullable Link link;
     long heardAt;
+
+    /** A successor gets no time for a handshake: to name another costs little. */
+    boolean greeting;
 
     /** A connection may close for other reasons, so one more is tried. */
     boolean redialled;
@@ -50,6 +61,7 @@ final class Neighbours {
   private final Consumer<String> gone;
   private final Map<String, Neighbour> watched = new LinkedHashMap<>();
   private final Map<String, Long> goneAt = new HashMap<>();
+  private long silenceMillis = SILENCE_MILLIS;
 
   Neighbours(Loop loop, Network network, String self, Consumer<String> gone) {
     this.self = self;
@@ -61,7 +73,9 @@ final class Neighbours {
   /** Of two that begin to watch each other, one connects, and the other soon if it doesn't. */
   void watch(Contact peer) {
     if (!watched.containsKey(peer.getName())) {
-      watched.put(peer.getName(), new Neighbour(peer, loop.now()));
+      var neighbour = new Neighbour(peer, loop.now());
+      neighbour.greeting = true;
+      watched.put(peer.getName(), neighbour);
       if (self.compareTo(peer.getName()) < 0) {
         send(peer, PING);
       }
@@ -79,6 +93,7 @@ final class Neighbours {
 
   void watchOnly(Set<String> peers) {
     watched.keySet().retainAll(peers);
+    silenceMillis = watched.isEmpty() ? SILENCE_MILLIS : silenceMillis;
   }
 
   boolean wentLately(String peer) {
@@ -92,7 +107,8 @@ final class Neighbours {
     List<String> silent = new ArrayList<>();
     watched.forEach(
         (name, neighbour) -> {
-          if (now - neighbour.heardAt >= SILENCE_MILLIS) {
+          if (now - neighbour.heardAt
+              >= Math.max(silenceMillis, neighbour.greeting ? FIRST_ANSWER_MILLIS : 0)) {
             silent.add(name);
           } else if (now - neighbour.heardAt >= PING_MILLIS) {
             send(neighbour.contact, PING);
@@ -103,11 +119,14 @@ final class Neighbours {
 
   /** Every peer answers, so that what the other knows of shelves makes no difference. */
   void heard(Link from, Message message) {
-    goneAt.remove(from.remote().name());
+    if (goneAt.remove(from.remote().name()) != null) {
+      silenceMillis = Math.min(silenceMillis + MILLIS_PER_FALSE_ALARM, LONGEST_SILENCE_MILLIS);
+    }
     Neighbour neighbour = watched.get(from.remote().name());
     if (neighbour != null) {
       neighbour.heardAt = loop.now();
       neighbour.redialled = false;
+      neighbour.greeting = false;
       neighbour.link = neighbour.link != null ? neighbour.link : from;
     }
     if (message.getPing()) {

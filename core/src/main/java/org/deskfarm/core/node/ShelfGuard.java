@@ -13,7 +13,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
-import org.deskfarm.core.transfer.Shelves;
+import org.deskfarm.core.transfer.SwitchFit;
 import org.deskfarm.format.wire.Depot;
 import org.deskfarm.format.wire.Guard;
 import org.deskfarm.format.wire.GuardedShelf;
@@ -327,8 +327,9 @@ final class ShelfGuard implements Network.Receiver {
     return candidates.stream()
         .min(
             Comparator.comparing(
-                    (Depot each) -> Shelves.onSwitchOf(each, survivors) == survivors.size())
-                .thenComparing(each -> (each.getPair() != 0) != needsDepot))
+                    (Depot each) -> SwitchFit.of(each, survivors, 0) == SwitchFit.ALL_ON_ONE)
+                .thenComparing(each -> (each.getPair() != 0) != needsDepot)
+                .thenComparing(each -> SwitchFit.of(each, survivors, 0)))
         .orElse(null);
   }
 

@@ -164,7 +164,11 @@ public final class Shelves {
         best = cost < least ? depot : best;
         least = Math.min(least, cost);
       }
-      if (best == null) {
+      // The leader may know of more on other switches, if those of the list have failed.
+      Predicate<Depot> elsewhere = each -> SwitchFit.of(each, chosen, size) != SwitchFit.ALL_ON_ONE;
+      if (best == null
+          || (open.stream().noneMatch(elsewhere)
+              && list.getDepotsList().stream().anyMatch(elsewhere))) {
         return null;
       }
       chosen.add(best);
@@ -211,12 +215,14 @@ public final class Shelves {
   }
 
   private double flaws(Depot depot, List<Depot> chosen, List<Depot> open, Stock stock, long size) {
-    long onSwitch = onSwitchOf(depot, chosen);
+
     boolean large = size >= LARGE_RUN_BYTES;
     double flaws =
-        (onSwitch == COPIES - 1
-                ? ALL_ON_ONE_SWITCH
-                : (onSwitch == 1) == (large && chosen.size() == 1) ? 1 : ON_THE_WRONG_SWITCH)
+        switch (SwitchFit.of(depot, chosen, size)) {
+              case RIGHT -> 1;
+              case WRONG -> ON_THE_WRONG_SWITCH;
+              case ALL_ON_ONE -> ALL_ON_ONE_SWITCH;
+            }
             * (stock.shelf.holders.contains(name(depot)) ? 1 : OFF_THE_SHELF)
             * (suspects.remembers(name(depot)) ? FAILED_LATELY : 1)
             * (1
@@ -232,13 +238,9 @@ public final class Shelves {
     return flaws
         * (partner == null || chosen.stream().anyMatch(any -> any.getPair() != 0)
             ? UNPAIRED
-            : onSwitchOf(partner, chosen) > 0 ? PARTNER_ON_A_USED_SWITCH : 1);
-  }
-
-  public static long onSwitchOf(Depot depot, List<Depot> others) {
-    return others.stream()
-        .filter(any -> any.getNetworkSwitch() == depot.getNetworkSwitch())
-        .count();
+            : SwitchFit.of(partner, chosen, size) != SwitchFit.RIGHT
+                ? PARTNER_ON_A_USED_SWITCH
+                : 1);
   }
 
   private static boolean arePartners(Depot one, Depot other) {

@@ -479,7 +479,11 @@ public final class DepotBooking {
         off < 2;
         off++) {
       addLeastGiven(
-          listed, members.sample(floorName), eligible.and(each -> !shareASwitch(each.peer, first)));
+          listed,
+          Stream.concat(
+                  members.sample(floorName).stream(), members.reconciled(on(floorName)).stream())
+              .toList(),
+          eligible.and(each -> !shareASwitch(each.peer, first)));
     }
     for (int spares = 0; spares < SPARES; spares++) {
       addLeastGiven(listed, members.sample(floorName), eligible);

@@ -25,6 +25,7 @@ import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.state.Peers;
 import org.deskfarm.core.transfer.Shelves;
+import org.deskfarm.core.transfer.SwitchFit;
 import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Placement;
@@ -181,7 +182,9 @@ public final class Placer {
     while (holders.size() + targets.size() < COPIES) {
       Predicate<Member> eligible =
           member -> spread.onPeer(member.peer) == 0 && !avoid.contains(member.name());
-      boolean beside = largeRun && holders.size() + targets.size() == 1;
+      int copies = holders.size() + targets.size();
+      boolean beside = largeRun && copies == 1;
+      long runBytes = largeRun ? request.getSize() : 0;
       ToLongFunction<Member> rank =
           member ->
               Spread.rank(
@@ -193,7 +196,11 @@ public final class Placer {
                           || (request.getAvoidsDepots() && depots.isAvoidable(member.name()))
                       ? 1
                       : 0,
-                  Math.abs(spread.onSwitch(member.peer) - (beside ? 1 : 0)),
+                  switch (SwitchFit.of(spread.onSwitch(member.peer), copies, runBytes)) {
+                    case RIGHT -> 0;
+                    case WRONG -> 1;
+                    case ALL_ON_ONE -> 2;
+                  },
                   (load == Member.Load.CHUNKS
                           ? balance.avoided(member)
                           : atDepots && !depots.includes(member.peer))

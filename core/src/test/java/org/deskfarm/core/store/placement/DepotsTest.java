@@ -230,6 +230,21 @@ class DepotsTest {
     assertThat(copies(shuffle.writeInTurns(11, 10, RUN)).get(lone)).isLessThan(55);
   }
 
+  @Test
+  void aRunIsNeverOnOneSwitchWhileAFewPcsOnAnotherCanTakeIt() {
+    FakeOffice uneven = oneFloor(50, 1);
+    List<FakePeer> annexe = uneven.peers.subList(46, 50);
+    for (FakePeer peer : uneven.peers) {
+      peer.info =
+          peer.info.toBuilder().setSwitchName(annexe.contains(peer) ? "annexe" : "main").build();
+      peer.join();
+    }
+    uneven.run(100);
+
+    assertThat(new FakeShuffle(uneven, 1, 100e9).writeInTurns(46, 5, RUN))
+        .allMatch(holders -> holders.stream().anyMatch(annexe::contains));
+  }
+
   private static FakeOffice oneFloor(int peers, int peersPerMachine) {
     var one = new FakeOffice(0, 4);
     one.floors = List.of("low");
