@@ -16,7 +16,7 @@ from each chunk's first rows, or by taking a join to give no more than it reads.
 
 ## The stepwise cut
 
-A task that can't halve further says so in its failure. The seats drop the query's stages and set `CutLimits.stepwise`; one PC's word is enough, since only time is at stake. Then:
+A task that can't halve further says so in its failure. The leader logs that the query drops its stages and sets `CutLimits.stepwise`; one PC's word is enough, since only time is at stake. Then:
 
 | Step | How it comes to fit |
 |---|---|
@@ -56,3 +56,8 @@ A join with no equality costs the product of its sides' parts: with 64 MB, an `A
 - A sort of over 4,096 ranges that each pass a task's memory, or one whose keys are a hundredth of that memory and differ only near their ends.
 - A recursion that joins a large table or whose rows bear on each other, and a `FULL ASOF` join's busy key.
 - 2,048 rows that one input row becomes, if they are then made very long in the same stage.
+
+## Who decides
+
+At first every seat read the worker's flag in the record of the failure, and started again by a rule of its own. The leader now decides, and logs only that.
+In the simulator's seeds from 6,500,000, one task in ten proves too large until its query is stepwise. 121 of them found no fault.

@@ -13,6 +13,7 @@ import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.Span;
+import org.deskfarm.format.wire.StageProgram;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Winner;
 
@@ -146,6 +147,12 @@ final class AttemptResults {
     FailureClassifier.Verdict verdict = planner.failed(attempt, result, attempts.all());
     run.waste(attempt);
     attempts.remove(attempt);
+    StageProgram stage = job.spec.getProgram().getStage();
+    if (result.getFailure().getGoStepwise() && stage.hasSql() && !stage.getSql().getStepwise()) {
+      // One PC's word is enough, since only time is at stake.
+      records.append(JobRecord.newBuilder().setGoStepwise(true), () -> {});
+      return;
+    }
     records.append(JobRecord.newBuilder().setFailed(verdict.failed()), () -> {});
     Ousting ousting = verdict.ousting();
     if (ousting != null) {

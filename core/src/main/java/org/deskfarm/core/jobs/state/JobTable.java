@@ -320,6 +320,7 @@ public final class JobTable {
       case COMMIT,
           SUBMIT,
           RESTART_UNDER,
+          GO_STEPWISE,
           START,
           RESUME,
           ABANDON,

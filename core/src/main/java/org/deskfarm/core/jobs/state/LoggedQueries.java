@@ -125,7 +125,7 @@ public final class LoggedQueries {
 
   /** Does nothing unless the record is of a running query, or has one start again. */
   void apply(JobRecord record, Identity user, long time) {
-    if (record.getFailed().getResult().getFailure().getGoStepwise()) {
+    if (record.hasGoStepwise()) {
       goStepwise(record.getJob());
     }
     LoggedQuery query = running.get(record.getJob());
@@ -212,7 +212,7 @@ public final class LoggedQueries {
   /** The new cut numbers its stages otherwise, so none is kept. */
   private void goStepwise(long stage) {
     LoggedQuery query = running.get(StageIds.shown(stage));
-    if (query != null && jobs.containsKey(stage) && !query.plan().getLimits().getStepwise()) {
+    if (query != null && jobs.containsKey(stage)) {
       giveUp(query, List.copyOf(query.stages().keySet()));
       query.goStepwise();
     }

@@ -141,6 +141,9 @@ final class ModelAttempt extends AttemptSteps {
         && flip == BitFlip.NONE
         && name.getSplitsList().contains(task.getProgram().getShares() * 3 / 4)) {
       fail(TaskFailure.Blame.PROGRAM, "the code is broken");
+    } else if (step == STEPS && ModelQuery.overflows(task, loop.random())) {
+      done.getResultBuilder().getFailureBuilder().setGoStepwise(true);
+      fail(TaskFailure.Blame.INPUT, "a step doesn't fit");
     } else if (step < STEPS) {
       after(stepMillis, () -> compute(step + 1));
     } else if (flip.failure().isPresent()) {

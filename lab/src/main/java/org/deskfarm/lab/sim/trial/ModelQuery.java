@@ -34,7 +34,16 @@ final class ModelQuery {
 
   private static final int KEYS = 40;
 
+  /** With this cap, one task in ten proves too large, in any stage, until the cut is stepwise. */
+  static final long TIGHT_MEMORY = Code.AMPLE_MEMORY + 1;
+
   private ModelQuery() {}
+
+  static boolean overflows(Task task, RandomGenerator random) {
+    return task.getProgram().getMemoryBytes() == TIGHT_MEMORY
+        && !task.getProgram().getStage().getSql().getStepwise()
+        && random.nextInt(10) == 0;
+  }
 
   /** Intermediates of up to {@code broadcastRows} are read whole. An empty output is none. */
   static SubmitJob.Builder of(String first, String second, String output, int broadcastRows) {

@@ -22,10 +22,17 @@ final class QueryUser {
   private final User user;
   private final RandomGenerator random;
 
+  private long memoryBytes = Code.AMPLE_MEMORY;
+
   QueryUser(Office office, User user) {
     this.office = office;
     this.user = user;
     random = user.station.loop.random();
+  }
+
+  QueryUser withMemory(long bytes) {
+    memoryBytes = bytes;
+    return this;
   }
 
   /** Now and then the query fails, is cancelled, or has its priority changed. */
@@ -33,6 +40,7 @@ final class QueryUser {
     String output = random.nextInt(3) == 0 ? "/answer" + random.nextLong(Long.MAX_VALUE) : "";
     SubmitJob.Builder query = ModelQuery.of(table(), table(), output, random.nextInt(3) * 40);
     query.setReducers(random.nextInt(5)).setMaps(random.nextInt(3) * 5);
+    query.getProgramBuilder().setMemoryBytes(memoryBytes);
     if (random.nextInt(10) == 0) {
       query.getProgramBuilder().clearMemoryBytes();
     }

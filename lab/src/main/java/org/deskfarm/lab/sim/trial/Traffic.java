@@ -44,10 +44,10 @@ final class Traffic implements Users {
   }
 
   /** Adds two users who ask queries. */
-  Traffic withQueries() {
+  Traffic withQueries(long memoryBytes) {
     for (int added = 0; added < 2; added++, busy++) {
       var user = new User(office);
-      query(user, new QueryUser(office, user));
+      query(user, new QueryUser(office, user).withMemory(memoryBytes));
     }
     return this;
   }

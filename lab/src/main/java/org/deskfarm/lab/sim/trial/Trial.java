@@ -34,6 +34,9 @@ public final class Trial {
   /** From this seed on, users also ask queries. Every third office has a narrow trunk. */
   static final long FIRST_QUERYING = 6_000_000;
 
+  /** From this seed on, most of those prove too large somewhere, and start again stepwise. */
+  static final long FIRST_STEPWISE = 6_500_000;
+
   /** From this seed on, offices have several sites. Every other one has {@link Blackouts}. */
   static final long FIRST_IN_SITES = 7_000_000;
 
@@ -176,7 +179,11 @@ public final class Trial {
     if (seed >= FIRST_SYNCING) {
       return new SyncTraffic(office);
     } else if (seed >= FIRST_QUERYING) {
-      return new Traffic(office, 2, false).withQueries();
+      return new Traffic(office, 2, false)
+          .withQueries(
+              seed >= FIRST_STEPWISE && seed < FIRST_IN_SITES
+                  ? ModelQuery.TIGHT_MEMORY
+                  : Code.AMPLE_MEMORY);
     }
     return seed >= FIRST_NIGHTLY
         ? new NightlyTraffic(office, first)

@@ -98,6 +98,34 @@ class QueriesTest {
   }
 
   @EverySeed
+  void aQueryStartsAgainStepwiseThoughItsLeaderFallsAsThatIsDecided(long seed) {
+    scene = new Scene(seed, 8);
+    asker = new QueryUser(scene.office, scene.user);
+    SubmitJob.Builder tight = ModelQuery.of(Scene.INPUT, Scene.INPUT, "/answer", 0).setReducers(40);
+    tight.getProgramBuilder().setMemoryBytes(ModelQuery.TIGHT_MEMORY);
+    long query =
+        scene
+            .user
+            .<Reply>await("it is submitted", done -> asker.submit(tight, done))
+            .getJob()
+            .getStatus()
+            .getJob();
+    scene.office.await(
+        "a task overflows",
+        60_000,
+        () -> scene.office.attempts.stream().anyMatch(ModelAttempt::failed));
+    scene.office.runFor(seed % 4 * 3);
+    scene.office.leader().crash();
+
+    JobStatus status = finish(query);
+
+    assertThat(status.getState()).isEqualTo(JobState.COMMITTED);
+    assertThat(status.getQuery().getStepwise()).isTrue();
+    scene.office.pcs.forEach(Pc::start);
+    new Convergence(scene.office).require();
+  }
+
+  @EverySeed
   void aChangeOfLeaderCountsOnceThoughTwoStagesRun(long seed) {
     long query = submit(seed, 8, "", 0);
     awaitFirstIntermediate(query);

@@ -77,6 +77,15 @@ class SeedsTest {
 
   @Test
   @Tag("slow")
+  void soDoesOneThatStartsAgainStepwise() {
+    List<Trial.Outcome> outcomes =
+        Seeds.run(Trial.FIRST_STEPWISE, Trial.FIRST_STEPWISE + 19, THREADS);
+
+    assertThat(outcomes).hasSize(20).filteredOn(outcome -> outcome.failure() != null).isEmpty();
+  }
+
+  @Test
+  @Tag("slow")
   void aQueryAnswersForItsTablesAsTheyWereAtItsSubmit() {
     List<Trial.Outcome> outcomes =
         Seeds.run(Trial.FIRST_QUERYING, Trial.FIRST_QUERYING + 39, THREADS);
