@@ -3,7 +3,9 @@ package org.deskfarm.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +33,25 @@ final class EmbeddedClientIT extends OnOneFarm {
 
     assertThat(caller.join(Duration.ofSeconds(8))).as("the call has ended").isTrue();
     assertThat(call.state()).isEqualTo(Future.State.FAILED);
+  }
+
+  @Test
+  void aQueryGivesCsvOrSaysWhyNot() throws Exception {
+    farm.ok("put", write("paid.csv", "line,cents\nmotor,5\nhome,7\nmotor,6\n"), "/paid");
+    try (var client = org.deskfarm.client.Deskfarm.connect(farm.profile())) {
+      var answer = new ByteArrayOutputStream();
+      client.sql(
+          "SELECT sum(cents) AS total FROM '/paid' WHERE line = $l", Map.of("l", "motor"), answer);
+
+      assertThat(answer.toString(StandardCharsets.UTF_8)).isEqualTo("total\n11\n");
+      assertThat(catchThrowable(() -> client.sql("SELECT pence FROM '/paid'", Map.of(), answer)))
+          .isInstanceOf(org.deskfarm.client.Deskfarm.RefusedException.class)
+          .hasMessageContaining("pence");
+      assertThat(
+              catchThrowable(() -> client.sql("SELECT line::INT FROM '/paid'", Map.of(), answer)))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("Conversion Error");
+    }
   }
 
   @Test

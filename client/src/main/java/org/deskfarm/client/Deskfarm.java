@@ -5,7 +5,9 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
+import org.deskfarm.client.get.NotATable;
 import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutReadings;
 import org.deskfarm.client.put.PutSource;
@@ -16,6 +18,7 @@ import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.net.EventLoop;
 import org.deskfarm.net.Profile;
+import org.deskfarm.sql.plan.RefusedStatementException;
 
 /**
  * A cluster, for Java programs: see docs/java-client.md. This class, {@link JobRun} and {@link
@@ -106,6 +109,20 @@ public final class Deskfarm implements AutoCloseable {
   /** Writes a file, or a folder's files in name order, as of one moment. */
   public void read(String remote, OutputStream out) throws IOException, InterruptedException {
     deliver(into -> cluster.store().cat(List.of(remote), into), out);
+  }
+
+  /**
+   * Writes a query's answer as CSV, with a header. The parameters are written as for {@code sql
+   * -D}.
+   */
+  public void sql(String statement, Map<String, String> parameters, OutputStream out)
+      throws IOException, InterruptedException {
+    try {
+      deliver(
+          into -> CsvAnswers.write(cluster.queries(), statement, parameters, SILENT, into), out);
+    } catch (RefusedStatementException | NotATable e) {
+      throw new RefusedException(String.valueOf(e.getMessage()), e);
+    }
   }
 
   /** Returns the job's id. The job goes on if this program ends. */
