@@ -28,3 +28,47 @@ A circle has eight homes, by rendezvous hashing. A task goes to a holder of its 
 The version that guards a submit was a hash of the whole listing, for which the leader derived every chunk's key. It is now made of the hashes that folders already keep.
 So a client can keep a table's description, plan on it unasked, and have the leader check it with the query. If planning fails on it, the client asks whether it is outdated before it says so.
 The ranges of each 64 neighbouring files are joined, so a query of one day in 5,000 tests about 140 ranges.
+
+## What each step gained
+
+`bench/query-rate` asks through a gateway, on 12 peers that share four cores. These are CPU milliseconds for each query, at 20 a second, from single runs on a busy machine.
+
+| Step | Peers | Of that, the leader's thread | Workers | Gateway |
+|---|---|---|---|---|
+| Direct, with one request for the table's version, and one that waits for a record of the read | 57 to 60 | 5.1 to 5.5 | 42 | 36 to 39 |
+| No request for the version, and reads logged in batches. Made together | 27 | 2.7 | 44 | 35 |
+
+**A wrong guess:** that one log record is cheap. The leader hardly noticed it, but each of nine seats and standbys spent 5 ms on each query, in messages, wake-ups and a sync.
+So only a user's first read of a table in each minute waits for its record. That loses no promise about keys, which the listing gave and logged before.
+Confirming the leader is a round to all of them too, so queries that come within 40 ms share one. That, and keeping DuckDB's last parse and its types' handles, were not timed by themselves.
+
+**A mistake:** the first rule for "small" counted every column that a scan offers, and not those that are read. No TPC-H query at scale 1 was direct, not even the sixth.
+
+## Against 0.5.0
+
+Old and new ran in turn, three times each, on a quiet machine. Each cell has the median run, and the worst in brackets. This was before that mistake was mended.
+
+| | 0.5.0 | Direct |
+|---|---|---|
+| 200,000 rows in one file: the rate; the median wait | 20 a second; 0.84 s (1.30) | 60 a second; 0.14 s (0.30) |
+| CPU ms for each: peers; workers; gateway | 123; 37; 46 | 11; 30; 20 |
+| Of those, the leader's thread | 16 (17) | 1.0 (1.2) |
+| One day of 5,000 files: the rate; the median wait | 5 a second; 1.15 s (1.41) | 60 a second; 0.055 s (0.058) |
+| CPU ms for each: peers; workers; gateway | 363; 21; 184 | 11; 9; 16 |
+| Of those, the leader's thread | 126 (131) | 0.9 (1.1) |
+| Five a second beside a risk job of 1 GB: median; slowest 1% | 0.70 s (0.73); 1.20 (1.23) | 0.12 s (0.13); 0.32 (0.33) |
+| That job, which takes 1.6 to 1.9 s alone | 2.1 to 2.8 s | 1.5 to 2.0 s |
+| Ten users in turn, over one user | 4.5 (5.0) | 1.1 (1.1) |
+| TPC-H at scale 1 on eight cores, third round, all as jobs | 11.9 s (12.1) | 11.4 s (11.9) |
+
+The new rates are after 24 s of load, and the old after 16. In the first 8 s on the daily table, whose workers were cold, the median was 0.6 to 1.3 s, and one run refused 10 of 480.
+At 150 a second, four cores answered about 85, and the rest were refused. Those that were let in waited 2 s, and the slowest 6.
+
+## What stands in the way
+
+- The aim was 25 ms on the cluster. The daily table takes 20, but the other 41. That file is stored as text, and three quarters of the worker's time is reading its 400,000 fields.
+- The gateway's 16 to 20 ms are mostly DuckDB's planning, of which one gateway does one at a time.
+- A command starts with no description, so it lists every file. So does a client's first query after each change.
+- A query that reads over 2,000 files is a job, and still pays for each.
+- A small query that computes for over 5 s loses that time.
+- A host that is slow but alive keeps its task for those 5 s. No second one is asked meanwhile.

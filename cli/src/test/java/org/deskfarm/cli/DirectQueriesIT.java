@@ -141,6 +141,8 @@ final class DirectQueriesIT {
               "SELECT item, sum(cents), max(shop) FROM '/sales' GROUP BY 1 ORDER BY 1",
               "SELECT id, cents FROM '/sales' ORDER BY cents DESC, id LIMIT 20",
               "SELECT id, item FROM '/sales' WHERE id BETWEEN 500000 AND 530000 ORDER BY id DESC",
+              "SELECT id % 2, shop % 2, count(*) FROM '/sales' GROUP BY ALL EXCEPT SELECT 0, 0, 0"
+                  + " ORDER BY 1, 2",
               "SELECT count(*), max(item) FROM '/sales' WHERE id < 0",
               "SELECT town, size, sum(cents) FROM '/sales' JOIN '/shops.csv.gz' USING (shop) LEFT"
                   + " JOIN '/items.parquet' USING (item) WHERE id < 90000 GROUP BY ALL ORDER BY 1,"

@@ -1,5 +1,7 @@
 package org.deskfarm.query;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -85,18 +87,15 @@ public final class Cutter {
   /** About how many bytes of values its scans and series give. */
   public static double valueBytes(QueryPlan plan) {
     double bytes = 0;
-    for (PlanNode node : plan.getNodesList()) {
+    var needed = new NeededColumns(plan);
+    for (int place = 0; place < plan.getNodesCount(); place++) {
+      PlanNode node = plan.getNodes(place);
       bytes += (double) node.getSeries().getCount() * Long.BYTES;
-      if (node.hasScan()) {
-        QueryTable table = plan.getTables(node.getScan().getTable());
+      if (node.hasScan() && needed.readers(place) > 0) {
         bytes +=
             (double)
-                LeafRelations.readBytes(
-                    table,
-                    node.getScan().getColumnsList().stream()
-                        .filter(place -> place < table.getColumnsCount())
-                        .map(table::getColumns)
-                        .toList());
+                requireNonNull(LeafRelations.scan(plan, node, needed.above(place)).ceiling())
+                    .bytes();
       }
     }
     return bytes;

@@ -20,10 +20,15 @@ final class HostChoice {
   private final DirectPlaces places;
   private final Map<Long, List<Integer>> holders = new HashMap<>();
 
+  /** How many of the query's objects each host has. Its later tasks so stay where its first ran. */
+  private final int[] objectsHeld;
+
   HostChoice(DirectPlaces places, List<Long> objects) {
     this.places = places;
+    objectsHeld = new int[places.getHostsCount()];
     for (int at = 0; at < objects.size(); at++) {
       holders.put(objects.get(at), places.getHolders(at).getPresentList());
+      places.getHolders(at).getPresentList().forEach(host -> objectsHeld[host]++);
     }
   }
 
@@ -45,7 +50,8 @@ final class HostChoice {
         .boxed()
         .sorted(
             Comparator.comparing((Integer host) -> small && host >= places.getHomes())
-                .thenComparingLong(host -> -held[host]))
+                .thenComparingLong(host -> -held[host])
+                .thenComparingInt(host -> -objectsHeld[host]))
         .map(places::getHosts)
         .toList();
   }

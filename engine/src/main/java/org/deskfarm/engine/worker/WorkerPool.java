@@ -27,6 +27,9 @@ final class WorkerPool {
     /** It runs one task at a time. */
     private boolean exclusive;
 
+    /** It serves direct queries, whose tasks have no job. */
+    private boolean direct;
+
     private boolean retired;
     private int tasks;
     private long lastUsedNanos = System.nanoTime();
@@ -50,6 +53,11 @@ final class WorkerPool {
 
   /** A spare's heap suits jobs whose memory cap is at most this. */
   private static final long SPARE_TASK_BYTES = 2L << 30;
+
+  /**
+   * They are small, and are counted apart, so that they and jobs' workers don't evict each other.
+   */
+  private static final int MOST_IDLE_DIRECT = 8;
 
   private final Launcher launcher;
   private final Path folder;
@@ -101,7 +109,7 @@ final class WorkerPool {
 
   /** Starts a spare, unless there is a worker of any kind, or a worker must know its owner. */
   synchronized void warm() throws IOException {
-    if (members.isEmpty() && !launcher.keepsApart()) {
+    if (members.stream().allMatch(member -> member.direct) && !launcher.keepsApart()) {
       start("", slots, SPARE_TASK_BYTES);
     }
     for (Member member : members) {
@@ -144,6 +152,7 @@ final class WorkerPool {
         spare != null ? spare : start(tenant.owner(), alone ? 1 : slots, tenant.memoryBytes());
     member.tenant = tenant;
     member.exclusive = alone;
+    member.direct = task.getJob() < 0;
     return member;
   }
 
@@ -171,13 +180,16 @@ final class WorkerPool {
     idle.removeIf(member -> member.tasks > 0);
     idle.sort(Comparator.comparingLong(member -> now - member.lastUsedNanos));
     int kept = 0;
+    int keptDirect = 0;
     for (Member member : idle) {
       boolean expired = now - member.lastUsedNanos >= idleLimit.toNanos();
-      if (member.retired || expired || !member.process.isAlive() || kept > slots) {
+      boolean tooMany = member.direct ? keptDirect == MOST_IDLE_DIRECT : kept - keptDirect > slots;
+      if (member.retired || expired || !member.process.isAlive() || tooMany) {
         member.process.kill();
         members.remove(member);
       } else {
         kept++;
+        keptDirect += member.direct ? 1 : 0;
       }
     }
     if (kept > 0 && !sweepScheduled) {

@@ -29,6 +29,7 @@ public final class QueryPlanner implements AutoCloseable {
       "A table is a path or a pattern in the store, in single quotes, as in FROM '/claims'.";
 
   private static final int LONGEST_STATEMENT = 4_000_000;
+  private static final int LONGEST_REMEMBERED = 100_000;
   private static final long MEMORY_BYTES = 2_000_000_000;
 
   /**
@@ -54,6 +55,7 @@ public final class QueryPlanner implements AutoCloseable {
   private final long memoryBytes;
   private TextDatabase database;
   private boolean outOfMemory;
+  private Map.Entry<String, String> lastParsed = Map.entry("", "");
 
   /** Takes over a new database. */
   public QueryPlanner(TextDatabase database) {
@@ -234,7 +236,7 @@ public final class QueryPlanner implements AutoCloseable {
   }
 
   private SyntaxTrees trees() {
-    return new SyntaxTrees(value -> select(value).getFirst());
+    return new SyntaxTrees(this::evaluate);
   }
 
   /** Also notes in the plan how the views show its tables' empty columns. */
@@ -357,8 +359,7 @@ public final class QueryPlanner implements AutoCloseable {
           "The statement holds a zero byte. If it is from a file, save that as UTF-8.");
     }
     String spaced = StatementText.withPlainSpaces(statement);
-    return new ParsedStatement(
-        spaced, select("json_serialize_sql(" + SqlText.literal(spaced) + ")::VARCHAR").getFirst());
+    return new ParsedStatement(spaced, evaluate(SyntaxTrees.parsing(spaced)));
   }
 
   private void bind(List<String> wanted, Map<String, PlanExpression> given) {
@@ -381,6 +382,17 @@ public final class QueryPlanner implements AutoCloseable {
 
   private void setVariable(String name, PlanExpression value) {
     run("SET VARIABLE " + SqlText.identifier(name) + " = " + QueryParameters.print(value));
+  }
+
+  /** A statement is parsed several times in a row, and its tree depends on nothing else. */
+  private String evaluate(String value) {
+    if (!value.startsWith(SyntaxTrees.PARSER) || value.length() > LONGEST_REMEMBERED) {
+      return select(value).getFirst();
+    }
+    if (!value.equals(lastParsed.getKey())) {
+      lastParsed = Map.entry(value, select(value).getFirst());
+    }
+    return lastParsed.getValue();
   }
 
   private List<String> select(String column) {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Edits the expressions of DuckDB's syntax trees, and has DuckDB read and print them. */
 final class SyntaxTrees {
+  static final String PARSER = "json_serialize_sql(";
+
   private final UnaryOperator<String> evaluate;
   private final Map<String, JsonObject> templates = new HashMap<>();
   private final Map<JsonObject, String> names = new HashMap<>();
@@ -29,8 +31,12 @@ final class SyntaxTrees {
   }
 
   JsonObject parse(String statement) {
-    return PlanJson.parse(
-        evaluate.apply("json_serialize_sql(" + SqlText.literal(statement) + ")::VARCHAR"));
+    return PlanJson.parse(evaluate.apply(parsing(statement)));
+  }
+
+  /** The expression whose value is the statement's tree. */
+  static String parsing(String statement) {
+    return PARSER + SqlText.literal(statement) + ")::VARCHAR";
   }
 
   /** DuckDB's own plan, unless it has none. */

@@ -8,11 +8,13 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.query.SqlTypes;
 import org.deskfarm.sql.TextDatabase;
@@ -27,6 +29,9 @@ public final class DuckDbDatabase implements TextDatabase {
   private static final Map<String, String> ONE_THREAD =
       Map.of("threads", "1", "async_threads", "0");
 
+  private static final int MOST_MODELS = 16;
+
+  private final Map<List<SqlType>, DuckDbStatement> models = new HashMap<>();
   final long connection;
   private final DuckDbLibrary library;
   private final long database;
@@ -93,18 +98,30 @@ public final class DuckDbDatabase implements TextDatabase {
     }
   }
 
-  /** A statement with these types, from which DuckDB's own handles for them can be had. */
+  /**
+   * A statement with these types, from which DuckDB's own handles for them can be had. It lasts
+   * until the next SELECT has ended.
+   */
   DuckDbStatement model(List<SqlColumn> columns) {
-    return prepare(
-        columns.stream()
-            .map(each -> "NULL::" + SqlTypes.spell(each.getType()))
-            .collect(joining(", ", "SELECT ", "")));
+    return models.computeIfAbsent(
+        columns.stream().map(SqlColumn::getType).toList(),
+        types ->
+            prepare(
+                types.stream()
+                    .map(type -> "NULL::" + SqlTypes.spell(type))
+                    .collect(joining(", ", "SELECT ", ""))));
+  }
+
+  private void dropModels() {
+    models.values().forEach(DuckDbStatement::close);
+    models.clear();
   }
 
   @Override
   public synchronized void close() {
     if (!closed) {
       closed = true;
+      dropModels();
       library.release("disconnect", connection);
       library.release("close", database);
     }
@@ -116,13 +133,17 @@ public final class DuckDbDatabase implements TextDatabase {
   }
 
   private void stream(DuckDbStatement prepared, List<SqlColumn> columns, Consumer<RowBlock> sink) {
-    try (var model = model(columns)) {
-      if (!prepared.isSelect() || !prepared.gives(columns, model)) {
+    try {
+      if (!prepared.isSelect() || !prepared.gives(columns, model(columns))) {
         throw new DuckDbException(
             "The statement is not a SELECT of the types that were declared for it.");
       }
+      prepared.stream(RowBlock.of(columns), sink);
+    } finally {
+      if (models.size() > MOST_MODELS) {
+        dropModels();
+      }
     }
-    prepared.stream(RowBlock.of(columns), sink);
   }
 
   private static List<String> texts(RowBlock block, int row) {

@@ -123,7 +123,7 @@ final class SourceFunction implements AutoCloseable {
   }
 
   void clear() {
-    inputs.forEach(each -> each.model.close());
+
     inputs.clear();
     started.clear();
     filters.clear();
