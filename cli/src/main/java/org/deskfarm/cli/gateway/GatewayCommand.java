@@ -6,8 +6,11 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Subcommand;
+import org.deskfarm.cli.jobs.JobWatch;
+import org.deskfarm.cli.postgres.PostgresServer;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.get.RangeReader;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,6 +27,17 @@ public final class GatewayCommand extends Subcommand implements Callable<Integer
 
   @Option(names = "--port", paramLabel = "PORT", description = "Default: any free port.")
   private int port;
+
+  @Option(
+      names = "--postgres-port",
+      paramLabel = "PORT",
+      description = "Also speak PostgreSQL's protocol, on this port. With 0, on any free one.")
+  private @Nullable Integer postgresPort;
+
+  @Option(
+      names = "--renew-password",
+      description = "Replace the password for that, which otherwise stays the same.")
+  private boolean renewPassword;
 
   @Option(names = "--json", description = "Print the address and keys as one line of JSON.")
   private boolean json;
@@ -45,6 +59,10 @@ public final class GatewayCommand extends Subcommand implements Callable<Integer
   @Override
   public Integer call() throws IOException, InterruptedException {
     require(port >= 0 && port <= 0xFFFF, "--port must be from 0 to 65535");
+    require(
+        postgresPort == null || (postgresPort >= 0 && postgresPort <= 0xFFFF),
+        "--postgres-port must be from 0 to 65535");
+    require(postgresPort != null || !renewPassword, "--renew-password needs --postgres-port");
     if (attached) {
       Thread.ofPlatform().daemon().start(GatewayCommand::exitAtInput);
     }
@@ -58,8 +76,17 @@ public final class GatewayCommand extends Subcommand implements Callable<Integer
       var sql = new SqlEndpoint(cluster, terminal(), attached);
       BareParts parts = bareParts ? BareParts.SERVED : BareParts.REFUSED;
       try (var gateway =
-          new Gateway(port, signatures, files, tables, parts, sql, terminal()::message)) {
-        announce(gateway.endpoint(), signatures);
+              new Gateway(port, signatures, files, tables, parts, sql, terminal()::message);
+          var watch = new JobWatch(terminal());
+          PostgresServer postgres =
+              postgresPort == null
+                  ? null
+                  : new PostgresServer(
+                      postgresPort,
+                      PostgresServer.passwordOf(profile(), renewPassword),
+                      cluster,
+                      watch)) {
+        announce(gateway.endpoint(), signatures, postgres);
         giveBackMemoryWhenIdle(reader, tables, sql);
       }
     }
@@ -89,7 +116,8 @@ public final class GatewayCommand extends Subcommand implements Callable<Integer
     }
   }
 
-  private void announce(String endpoint, Signatures keys) throws IOException {
+  private void announce(String endpoint, Signatures keys, @Nullable PostgresServer postgres)
+      throws IOException {
     if (json) {
       var line = new JsonObject();
       line.addProperty("endpoint", endpoint);
@@ -97,6 +125,9 @@ public final class GatewayCommand extends Subcommand implements Callable<Integer
       line.addProperty("region", Gateway.REGION);
       line.addProperty("access_key", keys.accessKey());
       line.addProperty("secret_key", keys.secretKey());
+      if (postgres != null) {
+        line.addProperty("postgres", postgres.address());
+      }
       terminal().result(line.toString());
       return;
     }
@@ -109,6 +140,9 @@ public final class GatewayCommand extends Subcommand implements Callable<Integer
             AWS_DEFAULT_REGION=%s\
             """
                 .formatted(endpoint, keys.accessKey(), keys.secretKey(), Gateway.REGION));
+    if (postgres != null) {
+      terminal().result("DATABASE_URL=" + postgres.address());
+    }
     terminal()
         .message(
             "With these variables set, /risk is s3://%s/risk, and as one CSV file with a header s3://%1$s%2$s. Keep them to yourself. Ctrl-C ends it."

@@ -98,7 +98,7 @@ public final class QueryParameters {
         .collect(joining(", "));
   }
 
-  static String print(PlanExpression value) {
+  public static String print(PlanExpression value) {
     if (value.hasType()) {
       return ExpressionPrinter.print(value);
     }

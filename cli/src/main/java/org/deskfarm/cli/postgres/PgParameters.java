@@ -1,0 +1,185 @@
+package org.deskfarm.cli.postgres;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonNull;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.time.DateTimeException;
+import java.time.LocalTime;
+import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.sql.plan.QueryParameters;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the value of a parameter. It is bound as a constant, and never put into the statement. */
+final class PgParameters {
+  static final int TEXT_ARRAY = 1009;
+
+  /** By the type of an array, that of its elements. */
+  private static final Map<Integer, PgType> ARRAYS =
+      Map.of(
+          1000,
+          PgType.BOOL,
+          1005,
+          PgType.INT2,
+          1007,
+          PgType.INT4,
+          1016,
+          PgType.INT8,
+          TEXT_ARRAY,
+          PgType.TEXT,
+          1015,
+          PgType.TEXT,
+          1022,
+          PgType.FLOAT8,
+          1182,
+          PgType.DATE,
+          1231,
+          PgType.NUMERIC);
+
+  private static final Pattern ELEMENT = Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\"|[^{},]++");
+  private static final int MOST_NUMERIC_WEIGHT = 100;
+
+  private PgParameters() {}
+
+  /** With an {@code oid} of 0, it is text that SQL converts as the statement needs. */
+  static PlanExpression of(int oid, boolean binary, byte @Nullable [] value) {
+    try {
+      return QueryParameters.of(value == null ? JsonNull.INSTANCE : read(oid, binary, value));
+    } catch (BufferUnderflowException
+        | IllegalArgumentException
+        | IndexOutOfBoundsException
+        | ArithmeticException
+        | DateTimeException e) {
+      throw new PgError(PgError.BAD_VALUE, "a parameter is no value of its type, " + oid);
+    }
+  }
+
+  /** For describing a statement before it has values. */
+  static PlanExpression standIn(int oid) {
+    PgType type = PgType.withOid(oid);
+    return ARRAYS.containsKey(oid)
+        ? QueryParameters.of(new JsonArray())
+        : of(oid, true, type.bytes > 0 ? new byte[type.bytes] : null);
+  }
+
+  private static JsonElement read(int oid, boolean binary, byte[] value) {
+    PgType element = ARRAYS.get(oid);
+    if (element != null) {
+      return binary ? array(element, ByteBuffer.wrap(value)) : array(element, value);
+    }
+    PgType type = PgType.withOid(oid);
+    return typed(type, binary ? spelled(type, value) : spelled(type, PgMessage.decode(value)));
+  }
+
+  private static JsonElement typed(PgType type, String text) {
+    var typed = new JsonObject();
+    typed.addProperty("type", type.kind.name());
+    typed.addProperty("value", text);
+    // A driver picks a whole number's type by its size, which must not make a sum overflow.
+    return switch (type) {
+      case INT2, INT4 -> new JsonPrimitive(Integer.parseInt(text.strip()));
+      default -> typed;
+    };
+  }
+
+  private static JsonArray array(PgType type, ByteBuffer in) {
+    var list = new JsonArray();
+    int dimensions = in.getInt();
+    if (dimensions > 1) {
+      throw new PgError(PgError.UNSUPPORTED, "an array may have one dimension");
+    }
+    // The flags, the type and the bounds say nothing that the elements don't.
+    in.position(dimensions == 1 ? 5 * Integer.BYTES : in.limit());
+    while (in.hasRemaining()) {
+      int length = in.getInt();
+      byte[] value = new byte[Math.clamp(length, 0, in.remaining() + 1)];
+      in.get(value);
+      list.add(length < 0 ? JsonNull.INSTANCE : typed(type, spelled(type, value)));
+    }
+    return list;
+  }
+
+  private static JsonArray array(PgType type, byte[] text) {
+    String written = PgMessage.decode(text);
+    if (!written.startsWith("{") || written.startsWith("{{")) {
+      throw new PgError(PgError.UNSUPPORTED, "an array may have one dimension");
+    }
+    var list = new JsonArray();
+    for (var each : ELEMENT.matcher(written).results().toList()) {
+      String value =
+          each.group(1) == null ? each.group() : each.group(1).replaceAll("(?s)\\\\(.)", "$1");
+      list.add(
+          each.group().equalsIgnoreCase("NULL")
+              ? JsonNull.INSTANCE
+              : typed(type, spelled(type, value)));
+    }
+    return list;
+  }
+
+  /** As DuckDB reads it. */
+  private static String spelled(PgType type, String text) {
+    return switch (type) {
+      case BYTEA -> spelled(type, HexFormat.of().parseHex(text, 2, text.length()));
+      case NUMERIC -> plain(new BigDecimal(text));
+      default -> text;
+    };
+  }
+
+  private static String spelled(PgType type, byte[] value) {
+    if (type.bytes > 0 && value.length != type.bytes) {
+      throw new IllegalArgumentException();
+    }
+    ByteBuffer in = ByteBuffer.wrap(value);
+    return switch (type) {
+      case TEXT -> PgMessage.decode(value);
+      case BYTEA -> HexFormat.of().withPrefix("\\x").formatHex(value);
+      case BOOL -> Boolean.toString(in.get() != 0);
+      case INT2 -> Short.toString(in.getShort());
+      case INT4 -> Integer.toString(in.getInt());
+      case INT8 -> Long.toString(in.getLong());
+      case FLOAT4 -> Float.toString(in.getFloat());
+      case FLOAT8 -> Double.toString(in.getDouble());
+      case NUMERIC -> plain(numeric(in));
+      case UUID -> new UUID(in.getLong(), in.getLong()).toString();
+      case DATE -> PgValues.EPOCH.toLocalDate().plusDays(in.getInt()).toString();
+      case TIME -> LocalTime.ofNanoOfDay(Math.multiplyExact(in.getLong(), 1_000)).toString();
+      case TIMESTAMP, TIMESTAMPTZ ->
+          PgValues.EPOCH.plus(in.getLong(), ChronoUnit.MICROS).toString();
+      case INTERVAL ->
+          "%d microseconds %d days %d months".formatted(in.getLong(), in.getInt(), in.getInt());
+    };
+  }
+
+  private static String plain(BigDecimal number) {
+    if (Math.abs((long) number.scale()) > PgValues.NUMERIC_BASE_DIGITS * MOST_NUMERIC_WEIGHT) {
+      throw new ArithmeticException();
+    }
+    return number.toPlainString();
+  }
+
+  private static BigDecimal numeric(ByteBuffer in) {
+    int digits = in.getShort();
+    int weight = in.getShort();
+    int sign = in.getShort();
+    int scale = in.getShort();
+    if ((sign != 0 && sign != PgValues.NUMERIC_NEGATIVE)
+        || Math.max(digits, Math.max(Math.abs(weight), Math.abs(scale))) > MOST_NUMERIC_WEIGHT) {
+      throw new ArithmeticException();
+    }
+    BigDecimal sum = BigDecimal.ZERO;
+    for (int digit = 0; digit < digits; digit++) {
+      sum = sum.add(BigDecimal.valueOf(in.getShort(), (digit - weight) * 4));
+    }
+    return (sign == 0 ? sum : sum.negate()).setScale(scale, RoundingMode.UNNECESSARY);
+  }
+}

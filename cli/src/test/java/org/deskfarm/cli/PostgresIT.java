@@ -1,0 +1,250 @@
+package org.deskfarm.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import org.deskfarm.cli.jobs.JobWatch;
+import org.deskfarm.cli.postgres.PostgresServer;
+import org.deskfarm.cli.text.Terminal;
+import org.deskfarm.client.Cluster;
+import org.deskfarm.format.wire.JobState;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.PGStream;
+import org.postgresql.core.QueryExecutorBase;
+
+/** PostgreSQL's own JDBC driver on the gateway of an analyst, bob. */
+final class PostgresIT {
+  private static final String PASSWORD = "sesame";
+
+  @TempDir static Path folder;
+  private static Farm farm;
+  private static Cluster bob;
+  private static PostgresServer server;
+  private static int port;
+
+  @BeforeAll
+  static void start() throws Exception {
+    farm = Farm.start(folder, 4);
+    try (var twins = new SqlTwins(farm, folder)) {
+      twins.put("paid", "SELECT i AS id, DATE '2024-01-01' + i::INT AS day FROM range(5000) t(i)");
+      twins.put("wages", "SELECT i AS clerk, 100 AS wage FROM range(3) t(i)");
+      twins.ok(List.of("user", "add", "bob", "--out", folder.resolve("bob.profile").toString()));
+      twins.ok(List.of("share", "/paid", "--with", "bob"));
+    }
+    bob = Cluster.connect(folder.resolve("bob.profile"), Duration.ofMinutes(3));
+    var unread = new ByteArrayOutputStream();
+    server =
+        new PostgresServer(0, PASSWORD, bob, new JobWatch(new Terminal(unread, unread, false)));
+    port = URI.create(server.address()).getPort();
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    try (Farm _ = farm;
+        Cluster _ = bob) {
+      server.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"binaryTransfer=false", "prepareThreshold=-1"})
+  void valuesComeBackAsTheyWentInTextAndInBinary(String option) throws Exception {
+    List<Object> values =
+        List.of(
+            true,
+            -7,
+            1L << 40,
+            -1.5e300,
+            Double.NEGATIVE_INFINITY,
+            "it's; \u00e9 $1",
+            LocalDate.of(1999, 12, 31),
+            LocalDateTime.of(2031, 2, 3, 4, 5, 6, 789_000),
+            new BigDecimal("-12345678.00901"),
+            new BigDecimal("0.0005"),
+            new byte[] {0, '\\', 'x', -1});
+    List<String> types =
+        List.of(
+            "BOOLEAN",
+            "INTEGER",
+            "BIGINT",
+            "DOUBLE",
+            "DOUBLE",
+            "VARCHAR",
+            "DATE",
+            "TIMESTAMP",
+            "DECIMAL(20,5)",
+            "DECIMAL(9,4)",
+            "BLOB");
+    try (Connection connection = connect(PASSWORD, option);
+        PreparedStatement query =
+            connection.prepareStatement("SELECT ?::" + String.join(", ?::", types) + ", NULL")) {
+      for (int at = 0; at < values.size(); at++) {
+        query.setObject(at + 1, values.get(at));
+      }
+      try (ResultSet row = query.executeQuery()) {
+        assertThat(row.next()).isTrue();
+        for (int at = 0; at < values.size(); at++) {
+          Object got =
+              values.get(at) instanceof byte[]
+                  ? row.getBytes(at + 1)
+                  : row.getObject(at + 1, values.get(at).getClass());
+          assertThat(got).isEqualTo(values.get(at));
+        }
+        assertThat(row.getObject(values.size() + 1)).isNull();
+      }
+    }
+  }
+
+  @Test
+  void aTableIsReadInBatchesThroughAKilledLeader() throws Exception {
+    try (Connection connection = connect(PASSWORD, "");
+        Statement query = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      query.setFetchSize(700);
+      for (int round = 0; round < 2; round++) {
+        try (ResultSet rows = query.executeQuery("SELECT id FROM public.\"/paid\" ORDER BY id")) {
+          if (round == 0) {
+            int leader = farm.leader();
+            farm.awaitQuorumWithout(Set.of(leader));
+            farm.peer(leader).crash();
+          }
+          assertThat(column(rows, "id")).hasSize(5000).startsWith("0").endsWith("4999");
+        }
+      }
+    } finally {
+      farm.up();
+    }
+  }
+
+  @Test
+  void theUserSeesAndReadsOnlyWhatIsSharedAndChangesNothing() throws Exception {
+    assertThatThrownBy(() -> connect("guess", "")).hasMessageContaining("authentication failed");
+    try (Connection connection = connect(PASSWORD, "");
+        Statement query = connection.createStatement();
+        ResultSet tables = connection.getMetaData().getTables(null, null, "%", null);
+        ResultSet columns = connection.getMetaData().getColumns(null, "public", "/paid", "%")) {
+      assertThat(column(tables, "TABLE_NAME")).containsExactly("/paid");
+      assertThat(column(columns, "TYPE_NAME")).containsExactly("int8", "date");
+      assertThatThrownBy(() -> query.execute("FROM '/wages'")).hasMessageContaining("not shared");
+      assertThatThrownBy(() -> query.execute("CREATE TABLE '/copy' AS FROM '/paid'"))
+          .hasMessageContaining("only reads");
+      assertThatThrownBy(() -> query.execute("FROM pg_class, read_text('" + folder + "/paid.csv')"))
+          .hasMessageContaining("Permission");
+    }
+  }
+
+  @Test
+  void cancellingEndsTheQuerysJob() throws Exception {
+    try (Connection connection = connect(PASSWORD, "");
+        Statement query = connection.createStatement()) {
+      var endless =
+          new FutureTask<>(() -> query.execute("SELECT sum(hash(range)) FROM range(1e12::BIGINT)"));
+      Thread.ofPlatform().start(endless);
+      Farm.eventually("it runs", () -> endless.isDone() || hasJobThatIs(JobState.RUNNING));
+      query.cancel();
+
+      assertThatThrownBy(endless::get).hasMessageContaining("canceling statement");
+      Farm.eventually("its job is cancelled", () -> hasJobThatIs(JobState.CANCELLED));
+      assertThat(query.execute("SELECT 1")).isTrue();
+    }
+  }
+
+  /** A read that timed out would fail it, so each connection was closed. */
+  @Test
+  void damagedMessagesGetErrorsOrEndTheirConnectionsAndNoOthers() throws Exception {
+    var random = new Random(1);
+    for (int round = 0; round < 300; round++) {
+      byte[] sent = extendedQuery();
+      for (int flips = 1 + random.nextInt(3); flips > 0; flips--) {
+        sent[random.nextInt(sent.length)] = (byte) random.nextInt(256);
+      }
+      try (Connection connection = connect(PASSWORD, "");
+          Socket socket = round % 4 == 0 ? new Socket("127.0.0.1", port) : socketOf(connection)) {
+        socket.setSoTimeout(60_000);
+        socket.getOutputStream().write(sent);
+        socket.shutdownOutput();
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+            .doesNotContain("XX000");
+      } catch (SocketException reset) {
+        // It was closed before all was read.
+      }
+    }
+    try (Connection connection = connect(PASSWORD, "");
+        Socket socket = socketOf(connection)) {
+      socket.getOutputStream().write(new byte[] {'Q', 0x7f, 0, 0, 0});
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("08P01");
+    }
+  }
+
+  /** Parse, Bind with a binary number, Describe, Execute and Sync. */
+  private static byte[] extendedQuery() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    var out = new DataOutputStream(bytes);
+    for (String message :
+        List.of(
+            "P\0SET x = $1\0\0\1\0\0\6\244",
+            "B\0\0\0\1\0\1\0\1\0\0\0\12\0\1\0\0\0\0\0\0\0\7\0\0",
+            "DP\0",
+            "E\0\0\0\0\0",
+            "S")) {
+      out.writeBytes(message.substring(0, 1));
+      out.writeInt(message.length() + 3);
+      out.writeBytes(message.substring(1));
+    }
+    return bytes.toByteArray();
+  }
+
+  /** The driver has given the password on it. */
+  private static Socket socketOf(Connection connection) throws Exception {
+    var stream = QueryExecutorBase.class.getDeclaredField("pgStream");
+    stream.setAccessible(true);
+    return ((PGStream) stream.get(connection.unwrap(BaseConnection.class).getQueryExecutor()))
+        .getSocket();
+  }
+
+  private static boolean hasJobThatIs(JobState state) throws Exception {
+    return bob.jobs().list().stream().anyMatch(job -> job.getState() == state);
+  }
+
+  private static List<String> column(ResultSet rows, String name) throws SQLException {
+    List<String> values = new ArrayList<>();
+    while (rows.next()) {
+      values.add(rows.getString(name));
+    }
+    return values;
+  }
+
+  private static Connection connect(String password, String option) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + port + "/deskfarm?" + option, "bob", password);
+  }
+}

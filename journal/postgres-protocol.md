@@ -1,0 +1,20 @@
+# PostgreSQL's protocol on the gateway
+
+**Problem.** No driver or BI tool could connect. Nearly all of them have a driver for PostgreSQL.
+
+| Decision | Other options | Why |
+|---|---|---|
+| Our own code for the messages | A library | We know of none for a Java server that stands alone. The messages are a small part of the work |
+| Rows come from the cluster as DuckDB's text, and binary forms are made from that | Typed blocks | One path for both forms. It costs a parse for each binary value, which has not been timed |
+| SCRAM | A plain password, since it is only loopback | The password lasts, and another user of the PC could take the port while the gateway is off |
+| Catalogues are views of our own, in a locked DuckDB on the gateway | DuckDB's imitation of them; canned answers for each driver | The imitation numbers types in its own way, and canned answers break with each driver's release |
+| A statement about indexes, triggers and the like that DuckDB can't bind gives no rows | Translating it | No table has any, and psql asks in SQL that only PostgreSQL takes |
+| A folder is a table if it holds only files or partitions | Comparing its files' columns | Any folder can be read as a table, so the listing is only a guess at what people mean. Columns are found only when they are asked for, since that may take a job |
+
+`PostgresIT` drives it with JDBC, and damages 300 messages. psql, psycopg 2 and 3, and pandas through SQLAlchemy were tried by a script, and are not in the tests. ODBC and R have not been tried.
+
+## Known gaps
+
+- A statement that is described before it has values is planned with stand-ins. If the real values give a result another type, the driver is told to prepare again.
+- A failed statement doesn't fail its transaction, since there is nothing to undo. It does close the session's cursors.
+- Each statement about the catalogues makes a new database, and lists the folders again.
