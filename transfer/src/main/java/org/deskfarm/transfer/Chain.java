@@ -77,9 +77,10 @@ final class Chain implements AutoCloseable {
     }
     if (stream != null) {
       try {
-        byte[] answer;
-        while ((answer = stream.receiveMessage()).length == 0) {
+        byte[] answer = stream.receiveMessage();
+        while (answer.length == 0) {
           excused.run();
+          answer = stream.receiveMessage();
         }
         return WriteOutcome.parseFrom(answer);
       } catch (BulkStream.Broken e) {

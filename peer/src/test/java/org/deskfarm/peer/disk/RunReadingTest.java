@@ -81,6 +81,25 @@ class RunReadingTest extends OfficeTest {
   }
 
   @Test
+  void anInterruptedGathererLeavesItsPeersRunsOpenForOthers() throws Exception {
+    open("aaaa");
+    Sample run = Sample.of(3_000);
+    office.putOn(run, 0, 1, 2);
+    try (RunReader reader = reader();
+        RunReader holder =
+            peer(0).storage.transfers(office).runReader(this::fileOf, RunReader.Memory.NONE)) {
+      read(reader, List.of(run), 0);
+      Thread.currentThread().interrupt();
+      read(holder, List.of(run), 0);
+      assertThat(Thread.interrupted()).isTrue();
+      found.clear();
+
+      read(reader, List.of(run), 0);
+      run.assertInFiles(new Fetched<>(found, List.of()), 0);
+    }
+  }
+
+  @Test
   @EnabledOnOs(OS.LINUX)
   void aRunIsClosedOnceItIsDeletedOrNoLongerRead() throws Exception {
     open("aaaa");
