@@ -14,6 +14,7 @@ import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.SalvagedFiles;
 import org.deskfarm.format.wire.Sharing;
+import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TaggedFile;
 import org.deskfarm.format.wire.TaggedFolder;
 
@@ -186,7 +187,7 @@ public final class RecoveredFolders {
     Inode there = names.find(path);
     if (there == null) {
       additions.put(path, found);
-      return isFree(path, found);
+      return isFree(path, found) || belongsInTable(path, found);
     } else if (isEmptyFile(found)) {
       // Two tags may both have carried it.
       return isEmptyFile(there);
@@ -195,6 +196,14 @@ public final class RecoveredFolders {
         && found.children().entrySet().stream()
             .allMatch(
                 child -> merges(Paths.join(path, child.getKey()), child.getValue(), additions));
+  }
+
+  /** A table's files are of many commits, and its newest head comes back first. */
+  private boolean belongsInTable(String path, Inode found) {
+    return TableFolder.is(names.find(Paths.parent(path)))
+        && found
+            .files()
+            .allMatch(file -> file.packed().inTable() != TableFile.KindCase.KIND_NOT_SET);
   }
 
   private static boolean isEmptyFile(Inode node) {
