@@ -55,6 +55,12 @@ public final class DepotBooking {
   /** A writer may hold maps for this long after its last order. */
   private static final long WRITING_MILLIS = 30_000;
 
+  /**
+   * PCs that are too few for a third of the copies may take this much each, for their switches'
+   * sake.
+   */
+  private static final double OVERLOAD_BYTES = 1e9;
+
   /** Two depots that take the same runs. */
   public record Pair(String floor, int number) {}
 
@@ -77,6 +83,9 @@ public final class DepotBooking {
     int wanted;
     long bytesEach;
     long reviewAt = Long.MIN_VALUE;
+
+    /** Its writers are told of no switches, or a few PCs would take a copy of every run. */
+    boolean asOneSwitch;
 
     Floor(String name) {
       this.name = name;
@@ -111,6 +120,7 @@ public final class DepotBooking {
     List<PeerRecord> paired = List.of();
     List<Member> extras = List.of();
     boolean large;
+    boolean asOneSwitch;
     List<Entry> sent = List.of();
     int suitableExtras;
     int version = -1;
@@ -321,11 +331,16 @@ public final class DepotBooking {
     if (entries.stream().filter(each -> !each.isShort).count() > COPIES) {
       entries.removeIf(Entry::isShort);
     }
-    if (!entries.equals(deal.sent)) {
+    if (!entries.equals(deal.sent) || deal.asOneSwitch != deal.floor.asOneSwitch) {
       deal.sent = entries;
+      deal.asOneSwitch = deal.floor.asOneSwitch;
       var list = DepotList.newBuilder().setJob(job).setFloor(deal.floor.name);
       list.setWriter(describe(entry(writer, 0)));
       entries.forEach(each -> list.addDepots(describe(each)));
+      if (deal.asOneSwitch) {
+        list.getWriterBuilder().clearNetworkSwitch();
+        list.getDepotsBuilderList().forEach(Depot.Builder::clearNetworkSwitch);
+      }
       writer.session.order(StoreOrder.newBuilder().setDepots(list).build());
     }
   }
@@ -343,7 +358,8 @@ public final class DepotBooking {
     }
     floor.wanted = grows ? wanted : floor.wanted;
     floor.reviewAt = loop.now() + (long) (peers * REVIEW_MILLIS_PER_PEER);
-    int places = Math.min(floor.wanted, Math.max(1, all.candidates(floor.name).size()));
+    List<Member> takers = all.candidates(floor.name);
+    int places = Math.min(floor.wanted, Math.max(1, takers.size()));
     floor.bytesEach = 1 + (long) (2 * bytes * share / Math.max(places, floor.depots.size()));
     if (floor.depots.size() < floor.wanted || !floor.depots.stream().allMatch(this::staysOn)) {
       recruit(floor);
@@ -352,8 +368,18 @@ public final class DepotBooking {
     floor.depots.forEach(depot -> book(depot, floor.bytesEach));
     List<Optional<Entry>> entries = new ArrayList<>();
     floor.depots.forEach(depot -> entries.add(entry(depot, 1 + entries.size() / 2)));
-    floor.version += entries.equals(floor.entries) ? 0 : 1;
+    boolean asOneSwitch = hasTooFewOffItsLargestSwitch(takers);
+    floor.version += entries.equals(floor.entries) && asOneSwitch == floor.asOneSwitch ? 0 : 1;
     floor.entries = entries;
+    floor.asOneSwitch = asOneSwitch;
+  }
+
+  private boolean hasTooFewOffItsLargestSwitch(List<Member> takers) {
+    var spread = new Spread(takers.stream().map(each -> each.peer).toList());
+    int others =
+        takers.size()
+            - takers.stream().mapToInt(each -> spread.onSwitch(each.peer)).max().orElse(0);
+    return others > 0 && (COPIES + 1) * others < takers.size() && bytes > OVERLOAD_BYTES * others;
   }
 
   /** A vacancy is filled in its place, so that only its own writers get new lists. */
