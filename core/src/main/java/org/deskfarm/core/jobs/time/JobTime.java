@@ -2,15 +2,18 @@ package org.deskfarm.core.jobs.time;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.PcTime;
 import org.deskfarm.format.wire.Phase;
 import org.deskfarm.format.wire.PhaseTime;
 import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.SlotUse;
 
 /** One running job's accounts under one leader. Times count from the job's submit. */
 public final class JobTime {
@@ -19,10 +22,18 @@ public final class JobTime {
   /** The tables of finished phases, for as long as no PC adds to them. */
   private final Map<Phase, PhaseTime> settled = new EnumMap<>(Phase.class);
 
+  private final Set<Phase> ended = EnumSet.noneOf(Phase.class);
+
   public void heard(String peer, Report report, PcTime account, long now) {
-    settled.remove(account.getPhase());
+
     Map<String, PcRow> phase = rows.computeIfAbsent(account.getPhase(), _ -> new LinkedHashMap<>());
     PcRow row = phase.get(peer);
+    long absent = row == null ? 0 : absentMillis(row.latest());
+    if (ended.contains(account.getPhase()) && absentMillis(account) > absent) {
+      // It has slept through the phase's end, so nothing was waiting for it.
+      return;
+    }
+    settled.remove(account.getPhase());
     if (row == null) {
       phase.put(peer, new PcRow(peer, report, account, now));
     } else {
@@ -63,11 +74,16 @@ public final class JobTime {
         phases.add(table);
         if (table.getFinished()) {
           settled.put(phase, table);
+          ended.add(phase);
         }
         earliest = logged.getRetries() > 0 ? now : table.getLastMillis();
       }
     }
     return phases;
+  }
+
+  private static long absentMillis(PcTime account) {
+    return PcRow.slotMillis(account, SlotUse.USE_ABSENT_VALUE);
   }
 
   private static boolean hasMore(Map<String, PcRow> heard, PhaseTime table) {

@@ -99,7 +99,7 @@ final class PcRow {
     return before.getFaults() + latest.getFaults();
   }
 
-  private static long slotMillis(PcTime account, int use) {
+  static long slotMillis(PcTime account, int use) {
     return use < account.getSlotMillisCount() ? Math.max(0, account.getSlotMillis(use)) : 0;
   }
 }

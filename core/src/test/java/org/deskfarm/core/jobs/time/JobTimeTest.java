@@ -38,6 +38,16 @@ class JobTimeTest {
     assertThat(maps().getLastMillis()).isEqualTo(7_000);
   }
 
+  @Test
+  void butNotThatOfAPcWhichSleptThroughItsEnd() {
+    hear("a", done(5_000), 5_000);
+    assertThat(maps().getLastMillis()).isEqualTo(5_000);
+
+    hear("b", done(9_000).setSlotMillis(SlotUse.USE_ABSENT_VALUE, 8_000), 9_000);
+
+    assertThat(maps().getLastMillis()).isEqualTo(5_000);
+  }
+
   private void hear(String peer, PcTime.Builder account, long now) {
     time.heard(peer, Report.getDefaultInstance(), account.build(), now);
   }
