@@ -1,6 +1,7 @@
 package org.deskfarm.core.jobs.schedule;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -205,13 +206,35 @@ final class Dealer {
     }
   }
 
-  /** The one job that may have tasks before there are slots for them. All others must be slight. */
+  /** The one job that may have tasks before there are slots for them. The others overtake those. */
   private static @Nullable JobExecution queuing(List<JobExecution> hungry) {
     List<JobExecution> lasting =
         hungry.stream().filter(run -> hungry.size() == 1 || !run.planner.small.passing()).toList();
     List<JobExecution> large =
         lasting.size() == 1 ? lasting : lasting.stream().filter(run -> !run.slight()).toList();
-    return large.size() == 1 ? large.getFirst() : null;
+    return large.size() == 1
+        ? large.getFirst()
+        : large.stream()
+            .filter(run -> !run.planner.reducing() && leasesBeside(run, large))
+            .findAny()
+            .orElse(null);
+  }
+
+  /**
+   * Other large jobs' tasks can go between this one's short maps. They get every second turn at
+   * most, which is a fair share for one equal. Of two equals, the earlier has the leases.
+   */
+  private static boolean leasesBeside(JobExecution run, Collection<JobExecution> others) {
+    List<JobExecution> rivals =
+        others.stream()
+            .filter(other -> !other.equals(run) && !other.slight())
+            .filter(other -> other.priority() >= run.priority())
+            .toList();
+    return run.planner.mapsAreShort()
+        && (rivals.isEmpty()
+            || (rivals.size() == 1
+                && rivals.getFirst().priority() == run.priority()
+                && rivals.getFirst().job.id() > run.job.id()));
   }
 
   /** A long map would take the slot that a passing job is waiting for. */
@@ -219,18 +242,13 @@ final class Dealer {
     return !shared || queuing.planner.mapsAreShort();
   }
 
-  /**
-   * Only a slight job can do its work between another's leased maps, and only if those are short.
-   */
+  /** Another job can do its work between leased maps only if those are short. */
   void takeBackLeasesInTheWay() {
+    List<JobExecution> hungry = runs.values().stream().filter(JobExecution::hasWork).toList();
     for (JobExecution run : runs.values()) {
       if (!run.planner.leases.all().isEmpty()
-          && runs.values().stream()
-              .anyMatch(
-                  other ->
-                      !other.equals(run)
-                          && other.hasWork()
-                          && !(other.slight() && mayLease(run, true)))) {
+          && hungry.stream().anyMatch(other -> !other.equals(run))
+          && !leasesBeside(run, hungry)) {
         run.takeBackLeases();
       }
     }
@@ -279,7 +297,9 @@ final class Dealer {
       List<WorkerState> workers, JobExecution run, JobExecution queuing, int passing) {
     int parts =
         run.priority() < queuing.priority() ? Crossings.YIELDED_PART * passing : 1 + passing;
-    int share = Math.max(1, context.slots() / parts);
+    // A short task waits for its slot as long as it then keeps it.
+    int turns = run.priority() == queuing.priority() && run.planner.mapsAreShort() ? 2 : 1;
+    int share = Math.max(1, turns * context.slots() / parts);
     for (WorkerState worker : workers) {
       List<Attempt> overtaken =
           worker.attempts.stream().filter(each -> each.soonMakesWay(context.now())).toList();

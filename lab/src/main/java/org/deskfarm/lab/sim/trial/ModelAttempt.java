@@ -26,6 +26,7 @@ final class ModelAttempt extends AttemptSteps {
   final Task task;
   final TaskName name;
   final long startedAt;
+  final boolean leased;
   BitFlip flip;
 
   /** How many times longer than its PC's others it computes. */
@@ -60,6 +61,7 @@ final class ModelAttempt extends AttemptSteps {
     code = Code.of(task.getProgram());
     this.order = order;
     startedAt = office.now();
+    leased = order.getLeaseWindow() > 0;
     flip = pc.defect == Pc.Defect.BAD_MEMORY ? BitFlip.draw(loop.random()) : BitFlip.NONE;
   }
 

@@ -124,6 +124,40 @@ class LeasesTest {
     scene.awaitCommit(job);
   }
 
+  @EverySeed
+  void aSecondLargeJobGetsItsShareAndEndsNoLeases(long seed) {
+    assertThat(shareOfASecondJob(seed, 0)).isBetween(0.3, 0.7);
+  }
+
+  @EverySeed
+  void norDoesOneOfLowerPriority(long seed) {
+    assertThat(shareOfASecondJob(seed, -1)).isBetween(0.01, 0.25);
+  }
+
+  private static double shareOfASecondJob(long seed, int priority) {
+    var scene = scene(seed);
+    long first = scene.submit(scene.job(Code.Kind.STEADY, MAP_MILLIS, 2).setMaps(3 * MAPS));
+    scene.awaitWinners(first, false, MAPS / 8);
+    long second =
+        scene.submit(
+            scene.job(Code.Kind.STEADY, MAP_MILLIS, 2).setMaps(3 * MAPS).setPriority(priority));
+    scene.office.runFor(8_000);
+    long since = scene.office.now();
+
+    scene.office.runFor(20_000);
+
+    Map<Long, List<ModelAttempt>> byJob =
+        scene.office.attempts.stream()
+            .filter(map -> map.startedAt > since)
+            .collect(Collectors.groupingBy(map -> map.task.getJob()));
+    List<ModelAttempt> ofFirst = byJob.getOrDefault(first, List.of());
+    assertThat(ofFirst).filteredOn(map -> map.leased).hasSizeGreaterThan(ofFirst.size() * 3 / 4);
+    scene.awaitCommit(first);
+    scene.awaitCommit(second);
+    double others = byJob.getOrDefault(second, List.of()).size();
+    return others / (others + ofFirst.size());
+  }
+
   private static Scene scene(long seed) {
     return new Scene(seed, new Office.Plan(PCS, 1, 1, 0), CHUNKS);
   }
