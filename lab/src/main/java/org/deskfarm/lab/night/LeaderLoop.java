@@ -18,8 +18,11 @@ import org.deskfarm.lab.sim.VirtualLoop;
  * so that a seed replays exactly. What it takes of this machine is measured on the side.
  */
 final class LeaderLoop implements Loop {
-  /** On a standard core, with the compiler that a peer has. See journal/honest-night.md. */
-  private static final double NANOS_PER_STEP = 2;
+  /**
+   * On a standard core, with both compilers, as a large office's leader has. See
+   * journal/honest-night.md.
+   */
+  private static final double NANOS_PER_STEP = 1.4;
 
   // The transport's part of the thread's work.
   private static final long NANOS_PER_MESSAGE = 20_000;

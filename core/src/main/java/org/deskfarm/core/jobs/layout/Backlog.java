@@ -93,7 +93,7 @@ public final class Backlog {
   }
 
   public long weight(int split) {
-    return Math.max(LEAST_WEIGHT, job.splits.bytes(split));
+    return Math.max(LEAST_WEIGHT, job.splits.likelyBytes(split));
   }
 
   public long weight(TaskName map) {

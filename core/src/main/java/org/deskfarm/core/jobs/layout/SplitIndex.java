@@ -237,7 +237,7 @@ public final class SplitIndex {
 
     long bytes = 0;
     for (int split : splits) {
-      bytes += anyOnMachineOf(holdersAsChecked(split), worker) ? job.splits.bytes(split) : 0;
+      bytes += anyOnMachineOf(holdersAsChecked(split), worker) ? job.splits.likelyBytes(split) : 0;
     }
     checked.clear();
     return bytes;
@@ -337,7 +337,7 @@ public final class SplitIndex {
   }
 
   public List<Session> holders(int split) {
-    return context.store.presentHolders(job.splits.object(split));
+    return context.store.presentHolders(job.splits.likelyObject(split));
   }
 
   public boolean inZoneOf(int split, WorkerState worker) {

@@ -39,6 +39,8 @@ public final class JobInput {
   private static final int MOST_ASKED_SPLITS = 1_000_000;
 
   private static final int SIZES_KEPT = 8_191;
+  private static final int STRETCHES_PER_FILE = 4;
+  private static final int MOST_STRETCHES = 8_192;
   private static final int LONG_FILE_CHUNKS = 64;
 
   private final FileList files;
@@ -63,13 +65,15 @@ public final class JobInput {
   private int lastFile;
 
   /**
-   * The splits whose sizes were last asked for, each plus one, with their sizes and objects. A
-   * map's lie all over memory, and each is asked for several times as it is dealt.
+   * The splits whose sizes were last asked for, each plus one, and those sizes. A map's lie all
+   * over memory, and each is asked for several times as it is dealt.
    */
   private final int[] sized;
 
   private final long[] sizes;
-  private final long[] objects;
+
+  /** By stretch of splits, the file that was last found there. */
+  private final int[] likelyFiles;
 
   /** By file, what all the splits of a long one have in common, if each reads only its chunk. */
   private final Int2ObjectMap<Split> alike = new Int2ObjectOpenHashMap<>();
@@ -100,7 +104,7 @@ public final class JobInput {
     }
     sized = new int[Math.clamp(exactCount, 1, SIZES_KEPT)];
     sizes = new long[sized.length];
-    objects = new long[sized.length];
+    likelyFiles = new int[Math.clamp((long) STRETCHES_PER_FILE * files.count(), 1, MOST_STRETCHES)];
   }
 
   /** A table's vectors are among its files so that they are kept. */
@@ -136,7 +140,15 @@ public final class JobInput {
   /** Its place among the files. */
   int file(int split) {
     if (files.count() == 0 || !fileStarts.covers(lastFile, split)) {
-      lastFile = fileStarts.runOf(split);
+      int stretch =
+          (int)
+              Math.min(
+                  likelyFiles.length - 1L,
+                  (long) split * likelyFiles.length / Math.max(1, exactCount));
+      if (files.count() == 0 || !fileStarts.covers(likelyFiles[stretch], split)) {
+        likelyFiles[stretch] = fileStarts.runOf(split);
+      }
+      lastFile = likelyFiles[stretch];
     }
     return lastFile;
   }
@@ -180,6 +192,11 @@ public final class JobInput {
   }
 
   public long bytes(int split) {
+    return generators > 0 ? 0 : bytes(place(split));
+  }
+
+  /** As {@link #bytes}, but unchecked, and so only for choosing what runs where. */
+  public long likelyBytes(int split) {
     if (generators > 0) {
       return 0;
     }
@@ -187,12 +204,23 @@ public final class JobInput {
     if (sized[slot] != split + 1) {
       Place place = place(split);
       PackedManifest file = files.manifest(place.file);
-      Chunk own = file.chunkCount() == 0 ? Chunk.getDefaultInstance() : file.chunk(place.chunk);
-      sizes[slot] = file.hasTail() || whole(file) ? bytes(place) : own.getLength() / place.slices;
-      objects[slot] = own.getObject().getId();
+      sizes[slot] =
+          file.hasTail() || whole(file)
+              ? bytes(place)
+              : file.likelyLength(place.chunk) / place.slices;
       sized[slot] = split + 1;
     }
     return sizes[slot];
+  }
+
+  /** The same for {@link #object}. */
+  public long likelyObject(int split) {
+    if (generators > 0) {
+      return 0;
+    }
+    Place place = place(split);
+    PackedManifest file = files.manifest(place.file);
+    return file.chunkCount() == 0 ? 0 : file.likelyObject(place.chunk);
   }
 
   private long bytes(Place place) {
@@ -211,8 +239,6 @@ public final class JobInput {
   public long object(int split) {
     if (generators > 0) {
       return 0;
-    } else if (sized[split % sized.length] == split + 1) {
-      return objects[split % sized.length];
     }
     Place place = place(split);
     PackedManifest file = files.manifest(place.file);

@@ -134,6 +134,16 @@ final class ChunkTable {
     return field.in(row(index));
   }
 
+  long unchecked(int index, Field field) {
+    int place = field.ordinal();
+    int width = (int) words[WIDTH + place];
+    long bit = firstBit(index);
+    for (int before = 0; before < place; before++) {
+      bit += words[WIDTH + before];
+    }
+    return onLine(place, index) + (width == 0 ? 0 : read(bit, width));
+  }
+
   /** Gives each of a field's values at least once. It checks none, and so is for a new table. */
   void values(Field field, LongConsumer each) {
     int place = field.ordinal();

@@ -333,6 +333,16 @@ public final class PackedManifest {
     }
   }
 
+  /** As {@link #object}, but maybe unchecked, which is ten times as quick. For hints alone. */
+  public long likelyObject(int index) {
+    return table == null ? object(index) : table.unchecked(index, Field.OBJECT);
+  }
+
+  /** The same for {@link #length}. */
+  public int likelyLength(int index) {
+    return table == null ? length(index) : (int) table.unchecked(index, Field.LENGTH);
+  }
+
   public void forEachObject(LongConsumer action) {
     for (int index = 0; index < chunkCount(); index++) {
       action.accept(object(index));

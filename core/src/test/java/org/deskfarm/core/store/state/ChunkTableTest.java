@@ -44,6 +44,9 @@ class ChunkTableTest {
       }
       var table = new ChunkTable(new ChunkTable(chunks).serialised());
       assertThat(IntStream.range(0, table.count()).mapToObj(table::chunk)).isEqualTo(chunks);
+      for (ChunkTable.Field field : ChunkTable.Field.values()) {
+        assertThat(table.unchecked(chunks.size() - 1, field)).isEqualTo(field.of(chunks.getLast()));
+      }
     }
   }
 
@@ -123,10 +126,10 @@ class ChunkTableTest {
       switch (field.getJavaType()) {
         case LONG -> message.setField(field, value);
         case INT -> message.setField(field, (int) value);
-        // Keys are never stored, and enclosed chunks are in no table.
+        // Keys and single sections are never stored, and enclosed chunks are in no table.
         default -> assertThat(field.getName()).isIn("object", "key", "enclosed", "enclosure_key");
       }
-      if (value == 0) {
+      if (value == 0 || field.getName().equals("only_section")) {
         message.clearField(field);
       }
     }
