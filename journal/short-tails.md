@@ -1,10 +1,78 @@
-# Short tails: four trials, none kept
+# Short tails
+
+## The problem
+
+On 4,000 real peers a calm job of 26.3 s spent its time outside the maps like this.
+
+| Seconds | |
+|---|---|
+| 0.7 | The client starts, and submits |
+| 0.45 | The sample |
+| 3.4; 4.6; 7.0 | From the first reduce until half of the PCs had finished; 90%; the last. Their work was 2.7 s for each slot, and 0.5 s of fetching and storing |
+| 0.5 | Tags, and the commit |
+| 1.0 | From then until the client had ended |
+
+The 1,600 ranges went to 796 slots, since the leader's machine runs no tasks, so eight made a third wave. One machine was four to seven times as slow as most, and had been throughout the maps, but kept its eight ranges: 12 s in one run.
+Each reduce was ordered only when the one before had computed, and asked the leader where to store each chunk.
+
+**A wrong guess:** that the sample mattered. The model gave it 1.8 s, but only because its peers fetched their neighbours' chunks over the network, where real ones open the files. With that mended the modelled Fleet takes 23 s, not 29.
+
+## The design
+
+- **Paces.** The leader keeps each PC's geometric mean time for a byte, beside the PCs that ran such tasks at the same time. A cold first task doesn't count.
+- **Homes are balanced by time** (`HomeBalance`), from 30% of the maps to the last reduce. A home that would end over half a reduce after the ideal sheds ranges to those that would end first, if the range can be gathered by then.
+  A quick PC is trusted only with the square root of its speed, since it may just have had less to send.
+- A PC that is twice as slow as most takes no other's range, and backs no reduce up, until nothing has finished for as long as it would take.
+- **A slot's next reduce is queued** behind its first, if reduces should take under 3 s and the PC keeps pace. It is taken back if the first proves both long and late.
+- **A reduce's order says where to store** its first eight chunks. It asks the leader only if one of those PCs fails.
+- The commit no longer looks at every part in every tick while it waits for tags.
+
+## What each change gained
+
+Single runs of the full-size model. The first bed is the Fleet with 120 GB and 404 ranges for 200 slots. The model's machines are all alike, so it was patched: 1% of them five times as slow, 3% 2.5 times, and the rest within about 15%.
+
+| From the last map to the commit, s | Uneven machines |
+|---|---|
+| Before | 5.3 |
+| Balanced homes, with each PC assumed to have begun with two usual tasks | 5.4 |
+| With half a task | **4.6** |
+
+A PC that is five times as slow finishes only five maps, so the first guess hid half of its slowness, and it kept one range. That ended as late as two had. The last row also has the mended reading of neighbours' files, which reduces don't use.
+
+| The modelled night of 4,000 PCs | Reduces | From the last to the commit |
+|---|---|---|
+| Before | 70 s | 37 s |
+| Balanced homes, and the commit | 76 s | 10 s |
+
+Its reduces store seven chunks each, and their 140,000 questions had filled a fifth of the leader's thread.
+
+**Taking a queued reduce back went wrong twice.** At first it went when the one ahead had run 1.5 times as long as was guessed. The guess was low, so sound queues were broken up, some just as they began, and cold PCs fetched their ranges again.
+Then it went after 3 s, and on the modelled Office, whose reduces take 3.1 s, all 790 went at once. Now some reduce must have finished, to say what is late.
+
+## What stands in the way
+
+On the modelled Office the reduces still take three waves' time, 10.7 s for 6.6 s of work. Eight ranges with busy keys are two to 2.7 times the usual size and get a slot each, so eight other slots have three.
+Finer ranges would cure that, but with 36,000 maps a piece is already 1.6 kB. Real machines differ more, and their quick ones should absorb the extra ranges. **None of this has been timed on real machines yet.**
+
+The client's last second is not traced. In the model the leader's thread is full for that long: it frees the runs, tells 800 PCs to forget the job and orders the output's repair, all ahead of the second round of tags that the answer waits for.
+
+## When reduces start
+
+They could start before the last map if each zone had two bands, mapped in turn, so that the first is reduced while the second is mapped. Every split is then read once more. **By the roofline that can't pay, so it was not built.**
+
+| Seconds, computed | Half of the reduces, hidden at best | Reading the input again |
+|---|---|---|
+| The night, held by its disks | 20 | 83 |
+| 40 PCs with 400 GB, likewise | 7 | 15 |
+| The Fleet and the Office, whose cores are full in both phases | 0 | More |
+
+## Earlier trials, for storms
 
 In a storm the job's end keeps slipping back: a range that gets a new home needs every run, and some run is nearly always lost. A flow model had promised
-10% from gathering late, and more from rebuilding with the first blocks that arrive. **No trial showed a gain, so the product is unchanged.** The code is in the two commits
+10% from gathering late, and more from rebuilding with the first blocks that arrive. **None of these trials showed a gain.** The code is in the two commits
 before the one that added this page.
 
-## Where a storm's time goes
+### Where a storm's time goes
 
 This is one storm on the Fleet, in the full-size simulator with `bench/predict`'s prices and a line logged for each attempt. A calm job takes 29 s.
 
@@ -16,7 +84,7 @@ This is one storm on the Fleet, in the full-size simulator with `bench/predict`'
 | 50 to 56 | Almost nothing. New homes wait for a few lost runs, one after another. One rerun spent 5 s rebuilding |
 | 56 to 62 | The rest |
 
-## The trials
+### The trials
 
 Each cell is one storm, in seconds, without and with the change. Any change gives a storm a new course, which moves it by about 10 s.
 There were too few runs to see a gain of 10%; it would take 15 storms for each.
@@ -36,7 +104,4 @@ In a scripted test, a PC of half the speed then gathered less than the others. T
 machines **slower,** 31.0 s against 29.1, since chance gave two homes a third range. With 32 maps and whole steps of 1.3 it took 29.4. The simulator's machines are all alike, so the gain could not be measured.
 Without gathering late, the same could be had by moving ranges off plainly slow homes at 80%.
 
-## Not built: rebuilding from the first 32 blocks of 36
-
-In the trace, a rebuild whose sources all stayed took 0.6 to 1.5 s, and one that lost some took 3 to 5. Taking whole blocks pulls 200 MB through one port, which is 1.8 s
-every time, and needs over 32 blocks on the reader's floor. The model also overstates the cost of a sleeper: its sums wait for the leader's warning, where real ones give up after 1.25 s. Mend that first.
+Rebuilding from the first blocks was [built later](rebuild-race.md).

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.ObjectHeader;
 import org.deskfarm.format.object.ObjectVerifier;
@@ -35,12 +36,22 @@ final class LocalTerm implements Summand {
 
   @Override
   public void addTo(SumBlock sum, int length, SumBlock spare) throws IOException {
-    // What comes before the start is read too, since the checksums cover it.
+    skipToStart(spare);
+    sum.add(coefficient, spare, readSome(spare, length));
+  }
+
+  @Override
+  public void read(SumBlock into, int length) throws IOException {
+    skipToStart(into);
+    Arrays.fill(into.bytes, readSome(into, length), length, (byte) 0);
+  }
+
+  /** What comes before it is read too, since the checksums cover it. */
+  private void skipToStart(SumBlock spare) throws IOException {
     while (unwanted > 0) {
       int count = (int) Math.min(unwanted, spare.bytes.length);
-      unwanted = read(spare, count) < count ? 0 : unwanted - count;
+      unwanted = readSome(spare, count) < count ? 0 : unwanted - count;
     }
-    sum.add(coefficient, spare, read(spare, length));
   }
 
   /** A term may be longer than the sum, and its last checksum comes after the bytes that count. */
@@ -48,7 +59,7 @@ final class LocalTerm implements Summand {
   public void finish(SumBlock spare) throws IOException {
     int count;
     do {
-      count = read(spare, spare.bytes.length);
+      count = readSome(spare, spare.bytes.length);
     } while (count == spare.bytes.length);
   }
 
@@ -59,7 +70,7 @@ final class LocalTerm implements Summand {
     }
   }
 
-  private int read(SumBlock into, int length) throws IOException {
+  private int readSome(SumBlock into, int length) throws IOException {
     try (var _ = store.use(id, () -> {})) {
       if (content == null) {
         content = open();

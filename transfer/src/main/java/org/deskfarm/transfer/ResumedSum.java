@@ -5,6 +5,7 @@ import java.io.InterruptedIOException;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.transfer.Resumption;
 import org.deskfarm.format.wire.Locate;
+import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.net.BulkStream;
 
 /** An object that is rebuilt by one {@link Sum} after another, as a {@link Resumption} says. */
@@ -26,10 +27,7 @@ final class ResumedSum implements Bytes {
   public void writeTo(BulkStream.Sink sink) throws IOException {
     while (true) {
       try {
-        new Sum(holders, resumption.recipe(), reached, length)
-            .hasty(resumption.hasty())
-            .countedBy(count -> reached += count)
-            .writeTo(sink);
+        rest().countedBy(count -> reached += count).writeTo(sink);
         return;
       } catch (Sum.TermFailed e) {
         if (!resumption.survives(e.failure()) || !hasRecipe()) {
@@ -37,6 +35,13 @@ final class ResumedSum implements Bytes {
         }
       }
     }
+  }
+
+  private Bytes rest() {
+    Recipe recipe = resumption.recipe();
+    return recipe.getSparesCount() > 0
+        ? new BlockRace(holders, recipe, reached, length, resumption::doesWithout)
+        : new Sum(holders, recipe, reached, length).hasty(resumption.hasty());
   }
 
   private boolean hasRecipe() throws IOException {

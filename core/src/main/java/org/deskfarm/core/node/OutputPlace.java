@@ -2,7 +2,6 @@ package org.deskfarm.core.node;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.LeftFile;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.ObjectRef;
@@ -17,6 +16,9 @@ import org.deskfarm.format.wire.TaskOutput;
  * @param crosses whether that is another floor than the writer's, which then keeps no copy
  */
 public record OutputPlace(ObjectRef object, Place place, boolean crosses) {
+  /** A larger output is spread more widely, by asking. */
+  private static final int MOST_ON_ADVICE = 8;
+
   /** In the order in which the output names them. */
   public static List<OutputPlace> of(StartAttempt order, TaskOutput output, String ownFloor) {
     List<OutputPlace> places = new ArrayList<>();
@@ -36,8 +38,12 @@ public record OutputPlace(ObjectRef object, Place place, boolean crosses) {
     if (order.getOutputStays()) {
       part.setFloor(ownFloor);
     }
-    for (Chunk chunk : output.getChunksList()) {
-      places.add(new OutputPlace(chunk.getObject(), part.build(), false));
+    for (int i = 0; i < output.getChunksCount(); i++) {
+      Place.Builder place = part.clone();
+      if (i < MOST_ON_ADVICE) {
+        place.addAllAdvised(order.getOutputTargetsList());
+      }
+      places.add(new OutputPlace(output.getChunks(i).getObject(), place.build(), false));
     }
     for (MapOutput run : output.getFold().getRunsList()) {
       places.add(new OutputPlace(run.getObject(), part.setFloor(ownFloor).build(), false));

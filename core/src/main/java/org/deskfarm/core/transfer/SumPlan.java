@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.HolderFailure;
@@ -87,13 +89,29 @@ public final class SumPlan {
 
   /** What to try after a failure. If it is the same recipe, nothing is left to try. */
   public static Recipe after(HolderFailure failure, Recipe recipe) {
-    Recipe.Builder remaining = Recipe.newBuilder();
-    for (Term term : recipe.getTermsList()) {
-      boolean affected =
-          failure.getObject() == 0 || failure.getObject() == term.getObject().getId();
-      remaining.addTerms(affected ? without(failure.getPeer(), term) : term);
-    }
-    return remaining.build();
+    UnaryOperator<Term> remaining =
+        term ->
+            failure.getObject() == 0 || failure.getObject() == term.getObject().getId()
+                ? without(failure.getPeer(), term)
+                : term;
+    return Recipe.newBuilder()
+        .addAllTerms(recipe.getTermsList().stream().map(remaining).toList())
+        .addAllSpares(recipe.getSparesList().stream().map(remaining).toList())
+        .setBlock(recipe.getBlock())
+        .build();
+  }
+
+  /** Of a recipe with spares: every block that may be asked for, as it is. */
+  public static List<Term> runners(Recipe recipe) {
+    return Stream.concat(recipe.getTermsList().stream(), recipe.getSparesList().stream())
+        .map(term -> term.toBuilder().setCoefficient(1).build())
+        .toList();
+  }
+
+  /** What to multiply the first of those {@link #runners} by. */
+  public static int[] coefficients(Recipe recipe, List<Term> first) {
+    return ReedSolomon.coefficients(
+        first.stream().mapToInt(Term::getBlock).toArray(), recipe.getBlock());
   }
 
   public static Term without(String peer, Term term) {

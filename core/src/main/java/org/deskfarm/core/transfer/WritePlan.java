@@ -64,8 +64,16 @@ public final class WritePlan {
     return List.copyOf(copies.keySet());
   }
 
-  /** The depots that complete these holders of a run. Null if the leader must be asked. */
+  /** The peers that complete these holders. Null if the leader must be asked. */
   public synchronized @Nullable List<Contact> known(List<String> holders) {
+    if (wish.getAdvisedCount() > 0) {
+      boolean holds =
+          holders.size() + wish.getAdvisedCount() == COPIES
+              && wish.getAdvisedList().stream()
+                  .map(Contact::getName)
+                  .noneMatch(peer -> holders.contains(peer) || peers.suspects.contains(peer));
+      return holds && failures.isEmpty() && doubted.isEmpty() ? wish.getAdvisedList() : null;
+    }
     return isRun()
         ? peers.shelves.complete(
             wish,
@@ -81,7 +89,8 @@ public final class WritePlan {
    * is better than no target at all.
    */
   public synchronized List<Place> questions(List<String> holders) {
-    var question = wish.toBuilder().addAllHolders(holders).addAllAvoid(failures.keySet());
+    var question =
+        wish.toBuilder().clearAdvised().addAllHolders(holders).addAllAvoid(failures.keySet());
     Place certain = question.build();
     doubted.stream().filter(peer -> !failures.containsKey(peer)).forEach(question::addAvoid);
     peers.suspects.latest(MOST_SUSPECTS).stream()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.HolderFailure;
@@ -44,6 +45,21 @@ class WritePlanTest {
     assertThatThrownBy(() -> IntStream.range(0, 100).forEach(peer -> fail("pc" + peer)))
         .isInstanceOf(Refused.class)
         .hasMessageContaining("three copies could not be written; peer pc3: it is full");
+  }
+
+  @Test
+  void adviceIsTakenUntilATargetFails() {
+    List<Contact> advised =
+        Stream.of("a", "b").map(name -> Contact.newBuilder().setName(name).build()).toList();
+    Place wish = Place.newBuilder().addAllAdvised(advised).build();
+    var write = new WritePlan(peers, ObjectRef.getDefaultInstance(), wish, List.of());
+    assertThat(write.known(List.of("self"))).isEqualTo(advised);
+    assertThat(write.known(List.of())).as("without a copy of its own").isNull();
+
+    fail("b");
+
+    assertThat(write.known(List.of("self"))).isNull();
+    assertThat(write.questions(List.of("self"))).allMatch(place -> place.getAdvisedCount() == 0);
   }
 
   /** Returns whether the try was a hasty one. */

@@ -77,8 +77,11 @@ final class ModelSum {
       long length,
       Runnable summed,
       Consumer<HolderFailure> failed) {
-    var attempt = new Try(length, resumption != null && resumption.hasty());
     recipe = resumption == null ? recipe : resumption.recipe();
+    Run attempt =
+        resumption != null && recipe.getSparesCount() > 0
+            ? new Race(length, resumption)
+            : new Try(recipe.getTermsList(), length, resumption != null && resumption.hasty());
     attempt.run(
         summed,
         failure -> {
@@ -87,9 +90,7 @@ final class ModelSum {
             return;
           }
           Runnable rest =
-              () ->
-                  carryOn(
-                      resumption, Math.max(1, length - attempt.transfer.endedWith), summed, failed);
+              () -> carryOn(resumption, Math.max(1, length - attempt.reached()), summed, failed);
           Runnable giveUp = () -> failed.accept(failure);
           Locate question = resumption.question();
           if (question == null) {
@@ -115,21 +116,101 @@ final class ModelSum {
     return sum;
   }
 
-  private final class Try {
+  private interface Run {
+    void run(Runnable summed, Consumer<HolderFailure> failed);
+
+    /** The bytes that it had given when it failed. */
+    long reached();
+  }
+
+  /** As {@code BlockRace}, but the same blocks give every stretch. */
+  private final class Race implements Run {
+    private final long length;
+    private final Resumption resumption;
+    private final List<Term> arrived = new ArrayList<>();
+    private final List<Try> running = new ArrayList<>();
+    private long reached;
+
+    Race(long length, Resumption resumption) {
+      this.length = length;
+      this.resumption = resumption;
+    }
+
+    @Override
+    public void run(Runnable summed, Consumer<HolderFailure> failed) {
+      int width = recipe.getTermsCount();
+      for (Term term : SumPlan.runners(recipe)) {
+        running.add(new Try(List.of(term), length, true));
+      }
+      for (Try runner : List.copyOf(running)) {
+        runner.run(
+            () -> {
+              if (running.remove(runner)
+                  && arrived.addAll(runner.wanted)
+                  && arrived.size() == width) {
+                end();
+                decode();
+                summed.run();
+              }
+            },
+            failure -> {
+              if (!running.remove(runner)) {
+                return;
+              } else if (arrived.size() + running.size() >= width) {
+                resumption.doesWithout(failure);
+              } else {
+                end();
+
+                failed.accept(failure);
+              }
+            });
+      }
+    }
+
+    @Override
+    public long reached() {
+      return reached;
+    }
+
+    private void end() {
+      running.forEach(runner -> runner.transfer.cancel());
+      reached = running.stream().mapToLong(Try::reached).min().orElse(0);
+      running.clear();
+    }
+
+    private void decode() {
+      int[] coefficients = SumPlan.coefficients(recipe, arrived);
+      var decoded = Recipe.newBuilder();
+      for (int i = 0; i < coefficients.length; i++) {
+        decoded.addTerms(arrived.get(i).toBuilder().setCoefficient(coefficients[i]));
+      }
+      recipe = decoded.build();
+    }
+  }
+
+  private final class Try implements Run {
+    private final List<Term> wanted;
     private final ModelTransfer transfer = new ModelTransfer(activity);
     private final long length;
     private final boolean hasty;
     private @Nullable HolderFailure failure;
 
-    Try(long length, boolean hasty) {
+    Try(List<Term> wanted, long length, boolean hasty) {
+      this.wanted = wanted;
       this.hasty = hasty;
       this.length = length;
     }
 
-    void run(Runnable summed, Consumer<HolderFailure> failed) {
+    @Override
+    public long reached() {
+      return transfer.endedWith;
+    }
+
+    @Override
+    public void run(Runnable summed, Consumer<HolderFailure> failed) {
       Station here = activity.station;
       LongList own = new LongArrayList();
-      open(here, recipe.getTermsList(), own, everyTermHere);
+      open(here, wanted, own, everyTermHere);
       HolderFailure atOnce = failure;
       if (atOnce != null) {
         activity.after(1, () -> failed.accept(atOnce));
@@ -154,9 +235,9 @@ final class ModelSum {
     }
 
     /** Has a process add up some terms. It puts those that it holds itself in {@code own}. */
-    private void open(Station adder, List<Term> wanted, LongList own, boolean oneByOne) {
+    private void open(Station adder, List<Term> addends, LongList own, boolean oneByOne) {
       List<Term> elsewhere = new ArrayList<>();
-      for (Term term : wanted) {
+      for (Term term : addends) {
         long id = term.getObject().getId();
         if (adder.pc != null && adder.pc.disk.holds(id)) {
           own.add(id);

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
 import org.deskfarm.format.wire.CorePool;
 
@@ -30,10 +30,18 @@ public final class CoreSharing {
   private static final double LEAST_CORES = 0.01;
 
   /**
-   * In a storm a cold peer is called up only to keep this part of its cores staffed. Renewal uses
-   * the rest, and a new worker would often leave before it had repaid its start.
+   * The faster peers go, the less of its cores a cold peer is called up to staff. Renewal uses the
+   * rest, and a new worker would often leave before it had repaid its start.
    */
-  private static final double STAFFED_IN_A_STORM = 0.5;
+  private static final double UNSTAFFED_PER_RATE = 100;
+
+  /** So few departures in a second cause little renewal, however small the office. */
+  private static final double ODD_DEPARTURES = 0.8;
+
+  private static final double LEAST_STAFFED = 0.5;
+
+  /** Each change has every peer's duty chosen again. */
+  private static final int STAFFING_STEPS = 4;
 
   /** Warm workers stay on duty. Names decide the rest, so that every leader chooses alike. */
   private static final Comparator<WorkerState> SENIORITY =
@@ -48,22 +56,24 @@ public final class CoreSharing {
   private final Map<Long, Pool> pools = new LinkedHashMap<>();
   private final Map<WorkerState, List<WorkerState>> neighbours = new HashMap<>();
   private final Predicate<WorkerState> ready;
-  private final BooleanSupplier storming;
+  private final DoubleSupplier departureRate;
 
   /** The members of pools that have too few cores, by seniority. */
   private List<WorkerState> crowded = new ArrayList<>();
 
   private boolean changed;
-  private boolean storm;
+  private double staffedByCold = 1;
   private int reserveSlots;
+  private int peers;
 
   /** A peer that isn't {@code ready} for tasks is on duty only if no other can have its cores. */
-  CoreSharing(Predicate<WorkerState> ready, BooleanSupplier storming) {
+  CoreSharing(Predicate<WorkerState> ready, DoubleSupplier departureRate) {
     this.ready = ready;
-    this.storming = storming;
+    this.departureRate = departureRate;
   }
 
   void joined(WorkerState worker) {
+    peers++;
     forgetNeighbours(worker);
     for (CorePool stated : worker.pools()) {
       Pool pool = pools.computeIfAbsent(stated.getId(), _ -> new Pool());
@@ -75,6 +85,7 @@ public final class CoreSharing {
   }
 
   void left(WorkerState worker) {
+    peers--;
     forgetNeighbours(worker);
     neighbours.remove(worker);
     for (CorePool stated : worker.pools()) {
@@ -91,8 +102,13 @@ public final class CoreSharing {
 
   /** Chooses who is on duty. While no job runs, only an arrival or a departure can change that. */
   public void review(boolean jobsRun, long now) {
-    changed |= storm != storming.getAsBoolean();
-    storm = storming.getAsBoolean();
+    double unstaffed =
+        UNSTAFFED_PER_RATE
+            * Math.max(0, departureRate.getAsDouble() - ODD_DEPARTURES / Math.max(1, peers));
+    double staffed =
+        Math.max(LEAST_STAFFED, 1 - Math.floor(STAFFING_STEPS * unstaffed) / STAFFING_STEPS);
+    changed |= staffed != staffedByCold;
+    staffedByCold = staffed;
     if (changed) {
       Set<WorkerState> found = new LinkedHashSet<>();
       pools.values().forEach(pool -> found.addAll(pool.members));
@@ -167,7 +183,7 @@ public final class CoreSharing {
     for (Predicate<WorkerState> group : List.of(ready, ready.negate())) {
       for (WorkerState worker : floorsInTurn(fit.and(group))) {
         double cores = worker.slots();
-        double staffed = storm && worker.coldAmongOthers() ? STAFFED_IN_A_STORM : 1;
+        double staffed = worker.coldAmongOthers() ? staffedByCold : 1;
         for (CorePool pool : worker.pools()) {
           cores = Math.min(cores, staffed * pool.getCores() - taken.get(pool.getId()));
         }

@@ -64,7 +64,7 @@ public final class SchedulerContext {
     this.store = store;
     this.log = log;
     eligible = new EligibleWorkers(store);
-    sharing = new CoreSharing(this::ready, store::storming);
+    sharing = new CoreSharing(this::ready, store::departureRate);
     records = new JobRecordBatcher(loop, log);
     times = new Timekeeper(loop, this::answers);
     attemptTimeline = new AttemptTimeline(loop, times);

@@ -16,6 +16,8 @@ import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.PackedBoundaries;
+import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Repeat;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.TaskName;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Words the orders that start one job's attempts. */
 final class AttemptOrders {
+  private static final long ADVICE_MILLIS = 30_000;
+  private static final long USUAL_CHUNK_BYTES = 5_000_000;
+
   private final LoggedJob job;
   private final SchedulerContext context;
   private final Planner planner;
@@ -66,6 +71,7 @@ final class AttemptOrders {
     }
     if (task.hasRange()) {
       planner.exchange.reducing(attempt);
+      adviseOnOutput(attempt.worker, start);
       return job.shuffle.isMerge(task) ? start : start.setBand(job.shuffle.bandOf(task.getRange()));
     }
     if (task.getCheck()) {
@@ -98,6 +104,21 @@ final class AttemptOrders {
     return start.addAllBandFloors(planner.exchange.placeFor(attempt.worker));
   }
 
+  /** Advice would go stale during a long reduce, which loses little by asking. */
+  private void adviseOnOutput(WorkerState writer, StartAttempt.Builder start) {
+    if (planner.reduces.usualMillis() < ADVICE_MILLIS
+        && context.sessionManager.settled()
+        && !writer.session.info().getStoresNothing()) {
+      var wish =
+          Place.newBuilder().setPurpose(Purpose.FILE).setAvoidsDepots(start.getAvoidsDepots());
+      if (start.getOutputStays()) {
+        wish.setFloor(writer.session.floor());
+      }
+      start.addAllOutputTargets(
+          context.store.advise(wish.setSize(USUAL_CHUNK_BYTES).build(), writer.session));
+    }
+  }
+
   private Repeat repeat(Attempt attempt) {
     boolean hasRival = planner.claims.contested(attempt.task);
     return context.times.repeats(job.id()).of(attempt.task, attempt.replaces != 0, hasRival);
@@ -107,7 +128,7 @@ final class AttemptOrders {
     Set<Long> objects = new LinkedHashSet<>();
     for (int split : map.getSplitsList()) {
       if (job.splits.selfContained(split)) {
-        objects.add(job.splits.object(split));
+        objects.add(job.splits.likelyObject(split));
         long vector = job.splits.vector(split);
         if (vector != 0) {
           objects.add(vector);

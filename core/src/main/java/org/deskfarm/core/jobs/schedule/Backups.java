@@ -88,6 +88,7 @@ final class Backups {
                     && (!doubled.test(each.task) || each.equals(unbacked.get(each.task))),
             excused,
             peers,
+            context.store.departureRate(),
             context.now()));
     lateLargeMaps = stragglers.stream().filter(each -> each.divisible).toList();
     stragglers.removeIf(each -> each.divisible);

@@ -9,8 +9,6 @@ import org.deskfarm.format.wire.SubmitJob;
  * holders. A backup would fetch them all to one PC, and take a minute. See journal/night-tails.md.
  */
 final class DividedMaps {
-  /** With fewer, a backup's peer holds a fair part of the splits itself. */
-  private static final int FEWEST_PEERS = 32;
 
   private final boolean sizesTaper;
 
@@ -25,7 +23,7 @@ final class DividedMaps {
     return attempt.isLargeMap()
         && attempt.replaces == 0
         && sizesTaper
-        && peers >= FEWEST_PEERS
+        && peers > 1
         && !givenUp.get(attempt.task.getSplits(0));
   }
 

@@ -54,6 +54,7 @@ final class Planner {
   /** Input that crosses so soon costs far less than reading a parity group for each chunk. */
   private static final double QUICK_IMPORT_SECONDS = 0.25;
 
+  private static final long STILL_REBUILD_MILLIS = 5_000;
   private static final int SLIGHT_PART = 4;
 
   /** Splits that are looked up when a job begins; and in each tick, however busy. */
@@ -191,7 +192,7 @@ final class Planner {
     failures.left(worker);
     costs.left(worker);
     paces.left(worker);
-    speculator.peerLeft();
+
     exchange.left(worker, slackMillis());
   }
 
@@ -589,7 +590,7 @@ final class Planner {
     maps.review(backlog);
     crossings.review(attempts, leases.all());
     reduces.review(attempts);
-    rebuildLimit.review(attempts, context.slots(), context.store.storming());
+    rebuildLimit.review(attempts, context.slots(), context.store.departureRate());
     homes.review(
         new Homes.Outlook(
             fit,
@@ -599,7 +600,8 @@ final class Planner {
             maps.farFromItsEnd(),
             slackMillis(),
             reduces.usualMillis(),
-            paces::slowness));
+            paces::slowness,
+            paces::knows));
     claims.review(attempts, lost);
     backups.review(attempts, lost, excused, claims::doubled);
     costs.offer(
@@ -663,6 +665,14 @@ final class Planner {
     };
   }
 
+  /** A second rebuild would only slow the first down, unless that is getting nowhere. */
+  private boolean mayDouble(Attempt late) {
+    long now = context.now();
+    return !rebuildLimit.rebuilds(late.task)
+        || (rebuildLimit.hasRoom()
+            && (late.worker.session.late(now) || late.stillMillis(now) > STILL_REBUILD_MILLIS));
+  }
+
   private @Nullable TaskName backup(WorkerState worker, Predicate<Attempt> wanted) {
     return backups.next(
         worker,
@@ -670,7 +680,7 @@ final class Planner {
             wanted.test(late)
                 && (!late.task.hasRange() || reduces.mayHelp(worker, context.now() - progressedAt))
                 && !worker.name().equals(doubts.ruledOut(late.task))
-                && rebuildLimit.admits(late.task)
+                && mayDouble(late)
                 && (late.replaces != 0 || job.winners.open(late.task))
                 && (!claims.contested(late.task) || backups.unbacked(late.task)),
         this::runnable);

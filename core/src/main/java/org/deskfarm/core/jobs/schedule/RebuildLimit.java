@@ -7,28 +7,35 @@ import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
 
 /**
- * Admission control, in a storm, for the maps that must rebuild their input. A rebuild loads 32
- * peers, and the longer it takes, the more of them leave. With one in every slot, few finish and
- * all else stands still. Most of those that wait get a holder back (journal/rebuild-limit.md).
+ * Admission control, while peers go fast, for the maps that must rebuild their input. A rebuild
+ * loads 32 peers, and the longer it takes, the more of them leave. With one in every slot, few
+ * finish and all else stands still. Most of those that wait get a holder back
+ * (journal/rebuild-limit.md).
  */
 final class RebuildLimit {
-  private static final int SLOTS_PER_REBUILD = 5;
+  /** Where one peer in a hundred goes in a second, there is a rebuild for every five slots. */
+  private static final double SLOTS_PER_REBUILD_AND_RATE = 400;
+
   private static final int LEAST_REBUILDS = 8;
 
   /** Maps that are made to rebuild are small, so a few splits tell. */
   private static final int SPLITS_LOOKED_AT = 4;
 
   private final IntPredicate hasNoHolder;
-  private boolean storm;
-  private long room;
+  private long room = Long.MAX_VALUE;
 
   RebuildLimit(IntPredicate hasNoHolder) {
     this.hasNoHolder = hasNoHolder;
   }
 
-  void review(Collection<Attempt> attempts, int slots, boolean churning) {
-    storm = churning;
-    room = Math.max(LEAST_REBUILDS, slots / SLOTS_PER_REBUILD);
+  void review(Collection<Attempt> attempts, int slots, double departureRate) {
+    if (departureRate == 0) {
+      room = Long.MAX_VALUE;
+      return;
+    }
+    room =
+        Math.max(
+            LEAST_REBUILDS, Math.round(slots / (1 + SLOTS_PER_REBUILD_AND_RATE * departureRate)));
     for (Attempt attempt : attempts) {
       if (attempt.stage == Stage.FETCHING && !attempt.reported) {
         started(attempt.task);
@@ -37,18 +44,18 @@ final class RebuildLimit {
   }
 
   void started(TaskName task) {
-    room -= storm && rebuilds(task) ? 1 : 0;
+    room -= room < Long.MAX_VALUE && rebuilds(task) ? 1 : 0;
   }
 
   boolean hasRoom() {
-    return !storm || room > 0;
+    return room > 0;
   }
 
   boolean admits(TaskName task) {
     return hasRoom() || !rebuilds(task);
   }
 
-  private boolean rebuilds(TaskName task) {
+  boolean rebuilds(TaskName task) {
     return task.getSplitsList().stream().limit(SPLITS_LOOKED_AT).anyMatch(hasNoHolder::test);
   }
 }

@@ -103,14 +103,15 @@ final class ReducePlanner {
   }
 
   /**
-   * Whether this is queued behind a reduce that has proved long, where no other peer could take its
+   * Whether this is queued behind a long reduce that is late, where no other peer could take its
    * range.
    */
   boolean isHeldUp(Attempt attempt) {
     return attempt.ahead
         && attempt.task.hasRange()
         && attempt.stage == Stage.QUEUED
-        && hasReducedFor(attempt.worker, SLOW_TASK_MILLIS);
+        && speculator.reduces.count() > 0
+        && hasReducedFor(attempt.worker, Math.max(SLOW_TASK_MILLIS, lateMillis()));
   }
 
   /** A slow peer helps out only when nothing has finished for as long as it would take. */
@@ -122,7 +123,11 @@ final class ReducePlanner {
   private boolean keepsPace(WorkerState home) {
     return paces.knows(home)
         && paces.slowness(home) < PLAINLY_SLOW
-        && !hasReducedFor(home, Math.min(SLOW_TASK_MILLIS, LATE * usualMillis() + MOMENT_MILLIS));
+        && !hasReducedFor(home, Math.min(SLOW_TASK_MILLIS, lateMillis()));
+  }
+
+  private double lateMillis() {
+    return LATE * usualMillis() + MOMENT_MILLIS;
   }
 
   private boolean hasReducedFor(WorkerState home, double millis) {

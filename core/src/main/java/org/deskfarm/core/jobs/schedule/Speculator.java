@@ -21,11 +21,8 @@ final class Speculator {
   private static final int LEAST_BACKUPS = 24;
   private static final int TASKS_PER_BACKUP = 40;
 
-  /** Departures are forgotten over about this long. */
-  private static final double CHURN_MILLIS = 30_000;
-
-  /** With a recent departure for this many peers, another is likely before a transfer ends. */
-  private static final int PEERS_PER_DEPARTURE = 12;
+  /** A transfer, and the wait that it begins with, take about this long. */
+  private static final double TRANSFER_MILLIS = 10_000;
 
   /** With this many peers for each attempt, the job is so near its end that any loss delays it. */
   private static final int PEERS_PER_LAST_ATTEMPT = 8;
@@ -41,8 +38,6 @@ final class Speculator {
 
   private final MapSizer sizer;
   private final ToLongFunction<Attempt> bytes;
-  private double departures;
-  private long reviewedAt;
 
   Speculator(MapSizer sizer, ToLongFunction<Attempt> bytes) {
     this.sizer = sizer;
@@ -71,16 +66,13 @@ final class Speculator {
     return maps.count() > 0 && maps.meanMillis() < SHORT_TASK_MILLIS;
   }
 
-  void peerLeft() {
-    departures++;
-  }
-
   /**
    * The attempts that deserve a backup, those that gain most first.
    *
    * @param backups how many of {@code all} are backups already
    * @param eligible the attempts that may have one
    * @param excused those that wait for input which no other attempt could get either
+   * @param departureRate the part of the peers that go in a second
    */
   List<Attempt> review(
       Collection<Attempt> all,
@@ -88,10 +80,8 @@ final class Speculator {
       Predicate<Attempt> eligible,
       Predicate<Attempt> excused,
       int peers,
+      double departureRate,
       long now) {
-    departures *= StrictMath.exp((reviewedAt - now) / CHURN_MILLIS);
-    reviewedAt = now;
-    boolean churning = departures * PEERS_PER_DEPARTURE >= peers;
     boolean ending = (all.size() - backups) * PEERS_PER_LAST_ATTEMPT <= peers;
     boolean alone = all.stream().map(each -> each.worker).distinct().limit(2).count() == 1;
     List<Attempt> chosen = new ArrayList<>();
@@ -109,8 +99,7 @@ final class Speculator {
       // A whole band waits for a rerun, so the loss of that attempt would cost the job its age.
       boolean hedged = ending && !attempt.divisible;
       if (attempt.replaces != 0
-          || (churning && hedged && inTransfer(attempt, now))
-          || (hedged && risksLoss(attempt, peers, now))
+          || (hedged && exposedMillis(attempt, now) / 1_000 * departureRate > TOLERATED_RISK)
           || (hedged && attempt.worker.session.late(now))) {
         gain = Math.max(gain, (double) (1 + now - attempt.startedAt));
       }
@@ -141,11 +130,12 @@ final class Speculator {
         : gain;
   }
 
-  /** Whether its peer is likely enough to go before it has computed, at the rate that others do. */
-  private boolean risksLoss(Attempt attempt, int peers, long now) {
-    return attempt.stage == Stage.COMPUTING
-        && attempt.fraction > 0
-        && millisLeft(attempt, now) * departures / CHURN_MILLIS > TOLERATED_RISK * peers;
+  /** For how much longer its peer's going would lose it, as far as that can be told. */
+  private double exposedMillis(Attempt attempt, long now) {
+    if (attempt.stage == Stage.COMPUTING) {
+      return attempt.fraction > 0 ? millisLeft(attempt, now) : 0;
+    }
+    return inTransfer(attempt, now) ? TRANSFER_MILLIS : 0;
   }
 
   private static boolean inTransfer(Attempt attempt, long now) {

@@ -23,6 +23,7 @@ public interface Homes {
    * @param slackMillis how long they will take at least
    * @param reduceMillis about how long a usual peer takes over a usual range
    * @param slowness how many times as long a given peer takes
+   * @param measured the peers of which that is known
    */
   record Outlook(
       Set<WorkerState> fit,
@@ -32,7 +33,8 @@ public interface Homes {
       boolean farFromItsEnd,
       long slackMillis,
       double reduceMillis,
-      ToDoubleFunction<WorkerState> slowness) {}
+      ToDoubleFunction<WorkerState> slowness,
+      Predicate<WorkerState> measured) {}
 
   /** Whether fetching a range across the trunk beats waiting so many waves at its home. */
   interface Crossing {

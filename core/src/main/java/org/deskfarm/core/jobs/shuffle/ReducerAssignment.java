@@ -285,6 +285,8 @@ final class ReducerAssignment implements Homes {
     for (WorkerState worker : workers) {
       if (bands.reads(worker, band.getFirstRange())
           && context.ready(worker)
+          // Under a new leader, a peer that has no ranges may be one that was too slow for any.
+          && (isHome(worker) || outlook.measured().test(worker))
           && (at(worker).size() + 1) * meanBytes <= worker.session.disk().getFreeBytes()) {
         peers.put(describe(worker, band, meanBytes, outlook), worker);
       }
@@ -319,7 +321,8 @@ final class ReducerAssignment implements Homes {
     for (int range : at(worker)) {
       if (claimed(range)) {
         continue;
-      } else if (replicated.containsKey(range) || !job.shuffle.bandOf(range).equals(band)) {
+      }
+      if (replicated.containsKey(range) || !job.shuffle.bandOf(range).equals(band)) {
         home.occupy(size(range) * slowness);
       } else if (job.winners.open(Tasks.reduce(range))) {
         home.waiting.add(range);
@@ -544,6 +547,9 @@ final class ReducerAssignment implements Homes {
       double longestDelay = 0;
       for (var home : homes.entrySet()) {
         WorkerState worker = home.getKey();
+        if (home.getValue().size() < Math.max(1, longest.size())) {
+          continue;
+        }
         List<Integer> queue = waiting(home.getValue());
         if (queue.size() < Math.max(1, longest.size())) {
           continue;

@@ -13,6 +13,7 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Place;
 
 /** What the leader's scheduler asks of, and tells, the leader's side of the store. */
 public interface ObjectLocations {
@@ -111,8 +112,11 @@ public interface ObjectLocations {
   /** The share of its link that a peer may use for that. */
   long healingBytesPerSecond(Session peer);
 
-  /** Whether peers are going so fast that a rebuild is likely to lose a source. */
-  boolean storming();
+  /** The part of the peers that has gone in each of the last few seconds. */
+  double departureRate();
+
+  /** Where the further copies of an object that this peer is about to write should go; or none. */
+  List<Contact> advise(Place wish, Session writer);
 
   /** Whether the log has the peer as present, and it may only be slow to find this leader. */
   boolean isAwaited(String peer);

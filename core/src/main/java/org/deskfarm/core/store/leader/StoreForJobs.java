@@ -28,6 +28,7 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.TimePassed;
 
@@ -171,8 +172,13 @@ final class StoreForJobs implements ObjectLocations {
   }
 
   @Override
-  public boolean storming() {
-    return replicaReports.repairer.monitor.storming();
+  public List<Contact> advise(Place wish, Session writer) {
+    return placer.advise(wish.toBuilder().addHolders(writer.name()).build(), writer.floor());
+  }
+
+  @Override
+  public double departureRate() {
+    return replicaReports.repairer.monitor.departureRate();
   }
 
   @Override

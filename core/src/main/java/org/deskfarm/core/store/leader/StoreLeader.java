@@ -94,6 +94,7 @@ public final class StoreLeader implements SessionManager.Listener {
             placer,
             demands,
             () -> loop.execute(queries::retryHeld));
+    locator.peersGoAt(replicaReports.repairer.monitor::departureRate);
     stranded =
         new StrandedCopies(loop, catalogue, locator, placer, replicaReports.repairer.awaited);
     var memory = new MemoryLimit(catalogue, log);

@@ -10,18 +10,21 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.ToIntFunction;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.core.transfer.ReedSolomon;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.Recipe;
+import org.deskfarm.format.wire.Term;
 
 /** Says where an object can be read, or what it can be rebuilt from. */
 public final class Locator {
@@ -35,14 +38,30 @@ public final class Locator {
   /** A block of a parity group, with its present holders, nearest first. */
   public record Source(int block, long id, List<Member> holders) {}
 
+  /** About how long a rebuild takes among PCs that are busy. */
+  private static final double REBUILD_SECONDS = 3;
+
+  /**
+   * If so many of its sources are likely to go meanwhile, it gets spares (journal/rebuild-race.md).
+   */
+  private static final double TOLERATED_LOSSES = 0.25;
+
+  private static final int TERMS_PER_SPARE = 8;
+
   private final Loop loop;
   private final ObjectTable table;
   private final Members members;
+  private DoubleSupplier departureRate = () -> 0;
 
   public Locator(Loop loop, ObjectTable table, Members members) {
     this.loop = loop;
     this.table = table;
     this.members = members;
+  }
+
+  /** Tells it what part of the peers go in a second. */
+  public void peersGoAt(DoubleSupplier rate) {
+    departureRate = rate;
   }
 
   public List<Member> present(long id) {
@@ -107,7 +126,7 @@ public final class Locator {
     // Small files share objects.
     for (long id : new LinkedHashSet<>(objects)) {
       if (!onFloor(id, floor) && rebuildableOn(id, floor)) {
-        Recipe recipe = recipe(id, sources(id, new Reader("", floor, Set.of())));
+        Recipe recipe = recipeForPeer(id, ranked(id, new Reader("", floor, Set.of())));
         locations.addLocationsBuilder().setObject(table.ref(id)).setRecipe(recipe);
       }
     }
@@ -134,6 +153,15 @@ public final class Locator {
 
   /** The nearest blocks that together give this object; none if too few are present. */
   public List<Source> sources(long id, Reader reader) {
+    return needed(id, ranked(id, reader));
+  }
+
+  private List<Source> needed(long id, List<Source> ranked) {
+    return ranked.isEmpty() ? ranked : ranked.subList(0, requireNonNull(table.group(id)).width());
+  }
+
+  /** All the other blocks that are present, the best first; none if they are too few. */
+  private List<Source> ranked(long id, Reader reader) {
     ParityGroup group = table.group(id);
     if (group == null) {
       return List.of();
@@ -164,7 +192,7 @@ public final class Locator {
         Comparator.comparing(
             source -> source.holders.getFirst(),
             Comparator.comparing(holder -> holder.doubtful(now) || holder.session.late(now))));
-    return sources.size() < group.width() ? List.of() : sources.subList(0, group.width());
+    return sources.size() < group.width() ? List.of() : sources;
   }
 
   /** What to multiply each source by, so that their sum is this object. */
@@ -177,14 +205,35 @@ public final class Locator {
     IntList coefficients = coefficients(id, sources);
     var recipe = Recipe.newBuilder();
     for (int i = 0; i < sources.size(); i++) {
-      Source source = sources.get(i);
-      recipe
-          .addTermsBuilder()
-          .setObject(table.ref(source.id))
-          .setCoefficient(coefficients.getInt(i))
-          .addAllHolders(source.holders.stream().map(Member::contact).toList());
+      recipe.addTerms(term(sources.get(i)).setCoefficient(coefficients.getInt(i)));
     }
     return recipe.build();
+  }
+
+  /** A sum waits for its slowest source, and begins again for each that goes. */
+  private Recipe recipeForPeer(long id, List<Source> ranked) {
+    List<Source> needed = needed(id, ranked);
+    int width = needed.size();
+    Recipe plain = recipe(id, needed);
+    if (width == ranked.size()
+        || width * departureRate.getAsDouble() * REBUILD_SECONDS < TOLERATED_LOSSES) {
+      return plain;
+    }
+    Recipe.Builder recipe = plain.toBuilder().setBlock(requireNonNull(table.group(id)).block(id));
+    for (int i = 0; i < width; i++) {
+      recipe.getTermsBuilder(i).setBlock(needed.get(i).block);
+    }
+    ranked.stream()
+        .skip(width)
+        .limit(Math.ceilDiv(width, TERMS_PER_SPARE))
+        .forEach(spare -> recipe.addSpares(term(spare).setBlock(spare.block)));
+    return recipe.build();
+  }
+
+  private Term.Builder term(Source source) {
+    return Term.newBuilder()
+        .setObject(table.ref(source.id))
+        .addAllHolders(source.holders.stream().map(Member::contact).toList());
   }
 
   public Locations locate(List<Long> objects, Reader reader) {
@@ -201,8 +250,9 @@ public final class Locator {
       var location = Location.newBuilder().setObject(table.ref(id));
       List<PeerRecord> away = table.holders(id);
       List<Member> holders = nearest(id, reader);
-      List<Source> sources =
-          holders.stream().allMatch(this::silent) ? sources(id, reader) : List.of();
+      List<Source> ranked =
+          holders.stream().allMatch(this::silent) ? ranked(id, reader) : List.of();
+      List<Source> sources = needed(id, ranked);
       if (!sources.isEmpty()
           && sources.stream().noneMatch(each -> silent(each.holders.getFirst()))) {
         // The reader would wait for each sleeper in turn before it asked for a recipe.
@@ -214,7 +264,7 @@ public final class Locator {
       }
       away.forEach(peer -> location.addAway(number.applyAsInt(peer.info.getContact())));
       if (holders.isEmpty() && !sources.isEmpty()) {
-        location.setRecipe(recipe(id, sources));
+        location.setRecipe(reader.name.isEmpty() ? recipe(id, sources) : recipeForPeer(id, ranked));
       }
       locations.addLocations(location);
     }

@@ -27,6 +27,7 @@ import org.deskfarm.core.store.state.Peers;
 import org.deskfarm.core.transfer.Shelves;
 import org.deskfarm.core.transfer.SwitchFit;
 import org.deskfarm.format.topology.Floors;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Placement;
 import org.deskfarm.format.wire.Placements;
@@ -101,6 +102,20 @@ public final class Placer {
       placements.addPlacements(inPassingOrder(targets(request, holders, tooFar), floor));
     }
     return placements.build();
+  }
+
+  /** As {@link #place} for one object, ahead of the write. None if that would be refused. */
+  public List<Contact> advise(Place wish, String writerFloor) {
+    long refusing = refusingUntil;
+    try {
+      return place(wish.toBuilder().setCount(1).build(), writerFloor)
+          .getPlacements(0)
+          .getTargetsList();
+    } catch (Refused _) {
+      // No write has been refused yet.
+      refusingUntil = refusing;
+      return List.of();
+    }
   }
 
   public static boolean isLargeRun(ObjectTable table, long id) {

@@ -31,6 +31,7 @@ final class ChurnGauge {
   private boolean latelyFast;
   private long fastAt = Long.MIN_VALUE / 2;
   private double severity;
+  private double rate;
 
   void stoppedAnswering(PeerRecord peer, long now) {
     recent.putIfAbsent(peer, now);
@@ -50,6 +51,7 @@ final class ChurnGauge {
   /** If churn has just become fast, returns the peers that made it so. */
   List<PeerRecord> review(int present, long now) {
     recent.values().removeIf(at -> now - at > WINDOW_MILLIS);
+    rate = 1_000.0 * recent.size() / WINDOW_MILLIS / Math.max(1, present + recent.size() / 2);
     boolean was = fast;
     fast = isFast(recent.size(), present);
     fastAt = fast ? now : fastAt;
@@ -68,6 +70,11 @@ final class ChurnGauge {
   /** From 0, for a small office's odd departure, to 1 for far more than an evening's exodus. */
   double severity() {
     return severity;
+  }
+
+  /** The part of the peers that has gone in each of the last few seconds. */
+  double rate() {
+    return rate;
   }
 
   boolean latelyFast() {

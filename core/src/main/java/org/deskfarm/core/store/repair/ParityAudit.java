@@ -7,8 +7,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.Arrays;
 import org.deskfarm.core.store.placement.Recorder;
-import org.deskfarm.core.store.placement.ReedSolomon;
 import org.deskfarm.core.store.state.ParityGroup;
+import org.deskfarm.core.transfer.ReedSolomon;
 import org.deskfarm.format.parity.Signature;
 import org.deskfarm.format.wire.StoreRecord;
 

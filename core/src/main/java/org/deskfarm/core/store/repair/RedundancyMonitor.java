@@ -135,13 +135,14 @@ public final class RedundancyMonitor {
     return churn.fast();
   }
 
-  public boolean storming() {
-    return churn.severity() == 1;
-  }
-
   /** See {@link ChurnGauge#severity}. */
   public double severityOfChurn() {
     return churn.severity();
+  }
+
+  /** The part of the peers that has gone in each of the last few seconds. */
+  public double departureRate() {
+    return churn.rate();
   }
 
   private void suspectWork(PeerRecord peer) {

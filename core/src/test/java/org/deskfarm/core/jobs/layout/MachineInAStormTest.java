@@ -88,7 +88,7 @@ class MachineInAStormTest extends OnAJobLog {
         (_, method, arguments) ->
             switch (method.getName()) {
               case "presentHolders" -> holders.get((Long) arguments[0]);
-              case "storming" -> storm;
+              case "departureRate" -> storm ? 0.3 : 0.0;
               case "reconciled" -> true;
               case "spared" -> false;
               default -> throw new UnsupportedOperationException(method.getName());

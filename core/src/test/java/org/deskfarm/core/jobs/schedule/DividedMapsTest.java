@@ -27,7 +27,7 @@ class DividedMapsTest {
 
     assertThat(maps.mayDivide(map(LARGE, 7), 100)).as("a rerun").isFalse();
     assertThat(maps.mayDivide(map(LARGE / 100, 0), 100)).as("a small one").isFalse();
-    assertThat(maps.mayDivide(map(LARGE, 0), 5)).as("among few peers").isFalse();
+    assertThat(maps.mayDivide(map(LARGE, 0), 1)).as("on the only peer").isFalse();
     assertThat(ofAskedSize.mayDivide(map(LARGE, 0), 100)).isFalse();
   }
 

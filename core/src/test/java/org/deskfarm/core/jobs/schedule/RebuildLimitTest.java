@@ -19,7 +19,7 @@ class RebuildLimitTest {
 
   @Test
   void aStormHoldsBackOnlyWhatWouldRebuild() {
-    limit.review(rebuilding, 125, true);
+    limit.review(rebuilding, 125, 0.01);
 
     assertThat(limit.admits(map(30))).isFalse();
     assertThat(limit.admits(map(HELD, 30))).isFalse();
@@ -30,7 +30,7 @@ class RebuildLimitTest {
   @Test
   void oneThatHasItsInputMakesRoomForOneMore() {
     rebuilding.getFirst().stage = Stage.COMPUTING;
-    limit.review(rebuilding, 125, true);
+    limit.review(rebuilding, 125, 0.01);
     assertThat(limit.admits(map(30))).isTrue();
 
     limit.started(map(30));
@@ -39,7 +39,7 @@ class RebuildLimitTest {
 
   @Test
   void aCalmOfficeMayRebuildInEverySlot() {
-    limit.review(rebuilding, 25, false);
+    limit.review(rebuilding, 25, 0);
 
     assertThat(limit.admits(map(30))).isTrue();
   }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.store.leader.FakeOffice;
@@ -21,6 +22,7 @@ import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.Presence;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Restore;
 import org.deskfarm.format.wire.StoreRequest;
@@ -463,6 +465,21 @@ class RepairTest {
     large.run(10);
 
     assertThat(large.leader().recipesOn(List.of(id, id), "low").getLocationsList()).hasSize(1);
+  }
+
+  @Test
+  void aRecipeHasSparesOnlyWhilePeersAreGoing() {
+    var large = new FakeOffice(24, 6);
+    long id = large.putProtected("/claims", 48).getFirst();
+    large.holders(id).forEach(FakePeer::leave);
+    Supplier<Recipe> recipe =
+        () -> large.leader().recipesOn(List.of(id), "low").getLocations(0).getRecipe();
+
+    large.run(500);
+    assertThat(recipe.get().getSparesList()).isNotEmpty();
+
+    large.run(12_000);
+    assertThat(recipe.get().getSparesList()).isEmpty();
   }
 
   @Test

@@ -1,4 +1,4 @@
-package org.deskfarm.core.store.placement;
+package org.deskfarm.core.transfer;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
