@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.URI;
@@ -188,7 +189,10 @@ final class PostgresIT {
         sent[random.nextInt(sent.length)] = (byte) random.nextInt(256);
       }
       try (Connection connection = connect(PASSWORD, "");
-          Socket socket = round % 4 == 0 ? new Socket("127.0.0.1", port) : socketOf(connection)) {
+          Socket socket =
+              round % 4 == 0
+                  ? new Socket(InetAddress.ofLiteral("127.0.0.1"), port)
+                  : socketOf(connection)) {
         socket.setSoTimeout(60_000);
         socket.getOutputStream().write(sent);
         socket.shutdownOutput();

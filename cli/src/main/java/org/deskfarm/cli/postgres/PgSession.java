@@ -51,7 +51,7 @@ final class PgSession {
   void serve() throws IOException {
     try (commands) {
       ready();
-      for (PgMessage next; (next = PgMessage.read(in, MOST_MESSAGE_BYTES)).kind != 'X'; ) {
+      for (PgMessage next = receive(); next.kind != 'X'; next = receive()) {
         cancelled = false;
         try {
           if (!failed) {
@@ -72,6 +72,10 @@ final class PgSession {
         }
       }
     }
+  }
+
+  private PgMessage receive() throws IOException {
+    return PgMessage.read(in, MOST_MESSAGE_BYTES);
   }
 
   private void handle(PgMessage message) throws IOException {
