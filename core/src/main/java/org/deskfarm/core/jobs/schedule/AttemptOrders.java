@@ -59,7 +59,7 @@ final class AttemptOrders {
             .setAvoidsDepots(planner.small.avoidsDepots())
             .setPriority(job.spec.getPriority())
             .setGuest(
-                planner.small.isShortQuery()
+                planner.small.mayBeGuest()
                     && !attempt.ahead
                     && !attempt.leased
                     && attempt.worker.load(context.now()) > attempt.worker.slots())

@@ -36,7 +36,7 @@ final class Guests {
       if (run.job.spec.getProgram().hasStage()) {
         endLongStays(run);
       }
-      if (!run.planner.small.isShortQuery() || !run.hasWork() || !lodge(run, dealer)) {
+      if (!run.planner.small.mayBeGuest() || !run.hasWork() || !lodge(run, dealer)) {
         claimants.add(run);
       }
     }
@@ -72,7 +72,7 @@ final class Guests {
       JobExecution host = runs.get(each.job);
       if (host != null
           && each.needsSlot(context.now())
-          && !host.planner.small.isShortQuery()
+          && !host.planner.small.mayBeGuest()
           && host.priority() <= query.priority()) {
         slots++;
       }
@@ -82,23 +82,27 @@ final class Guests {
 
   /** It goes by what the peers report, so a new leader knows it too. */
   private void endLongStays(JobExecution query) {
-    long before = context.now() - LONGEST_STAY_MILLIS;
+
     query.attempts().stream()
-        .filter(each -> each.stage == Stage.COMPUTING && each.stageSince < before)
+        .filter(each -> each.stage == Stage.COMPUTING && spent(each) > LONGEST_STAY_MILLIS)
         .filter(each -> !each.reported && computingAhead(each) >= each.worker.slots())
         .toList()
         .forEach(query::preempt);
   }
 
-  private static int computingAhead(Attempt guest) {
+  private int computingAhead(Attempt guest) {
     int ahead = 0;
     for (Attempt other : guest.worker.attempts) {
       if (other.stage == Stage.COMPUTING
-          && (other.stageSince < guest.stageSince
-              || (other.stageSince == guest.stageSince && other.id < guest.id))) {
+          && (spent(other) > spent(guest)
+              || (spent(other) == spent(guest) && other.id < guest.id))) {
         ahead++;
       }
     }
     return ahead;
+  }
+
+  private long spent(Attempt computing) {
+    return computing.rate.spentMillis(context.now());
   }
 }

@@ -50,8 +50,8 @@ final class SmallJobRules {
         && job.history.inputBytes() <= PASSING_BYTES_PER_SLOT * context.slots();
   }
 
-  /** A Python function may take any time, whatever its input. */
-  boolean isShortQuery() {
+  /** A short query. A Python function may take any time, whatever its input. */
+  boolean mayBeGuest() {
     Program program = job.spec.getProgram();
     return passing() && program.hasStage() && program.getPythonsCount() == 0;
   }
