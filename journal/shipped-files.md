@@ -24,3 +24,18 @@ These were compared on paper, and one was built.
 **What can slip through.** A task's own copy of a small file is compared when it is made, but not afterwards,
 since a script may change it. A program that goes by name or content also hits the shared copy, which is
 noticed. One that changed only a running task's copy would not be.
+
+## Large files: from neighbours, and only once
+
+Every PC fetched a job's files from their holders, for every job. An object has eight holders at most, so a packed environment of 340 MB for 4,000 PCs would be 170 GB from each: 23 minutes at 1 Gb/s. That is computed, and was not run.
+
+| Option | Why not, or why |
+|---|---|
+| Fetched copies join the catalogue | A row has room for eight holders, and each copy would be a record in the log |
+| The leader lets PCs start in doubling rounds | Eleven rounds of the whole file, and one more rule in the dealer |
+| **The leader names one earlier PC of the floor, which passes chunks on as they arrive** | Chosen. In a binary tree each PC sends the file twice, and each level adds only a chunk's time |
+
+A PC keeps the sealed chunks outside the catalogue, for a week and up to 5 GB. Readers verify them as any copy. A PC whose neighbour has nothing new for ten seconds asks the holders.
+Copies of stored files are left out, since a purge must reach every disk.
+
+Each worker still unpacks the archive for itself. Keeping the unpacked files would need a folder that one job writes and later jobs trust, which confinement rules out.

@@ -1,7 +1,9 @@
 """The way in."""
 
 import http.client
+import importlib
 import os
+import tempfile
 import threading
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -21,6 +23,7 @@ Result = TypeVar("Result")
 
 _USUAL_TASKS = 20_000
 _MOST_TASKS = 100_000
+_GROUP_ROWS = 250_000
 _NO_RESULTS = "SELECT 0::BIGINT AS item, 0::BIGINT AS items, 0 AS pieces_left, '' AS result WHERE false"
 
 
@@ -95,6 +98,17 @@ class Connection:
     def results(self, path: str) -> list[Any]:
         """The list that map() has stored there. An object of a class that this process lacks has just its fields."""
         return self._results(path, _pickling.own_class)
+
+    def put_frame(self, frame: Any, path: str, *, replace: bool = False) -> None:
+        """Stores a pandas or polars frame, or anything else that pyarrow takes for a table, for queries to read."""
+        table = _task.as_table(frame)
+        if len({name.lower() for name in table.column_names}) < table.num_columns or not table.num_columns:
+            raise ProgrammingError("A table needs at least one column, and each needs a name of its own.")
+        with tempfile.TemporaryDirectory(prefix="deskfarm-frame-") as folder:
+            file = os.path.join(folder, "frame.parquet")
+            importlib.import_module("pyarrow.parquet").write_table(
+                table, file, row_group_size=_GROUP_ROWS, coerce_timestamps="us")
+            _runs.run_command([*self._words, "put", *["--replace"] * replace, "--", file, os.fspath(path)])
 
     def _results(self, path: str, classes: Sequence[type] | _results.FindClass) -> list[Any]:
         rows = self._table(path).to_arrow()

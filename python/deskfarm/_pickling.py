@@ -1,7 +1,6 @@
 """Pickles a call and its items, so that an item has one copy of each module, class and variable."""
 
 import decimal
-import dis
 import functools
 import io
 import pickle
@@ -19,7 +18,7 @@ import cloudpickle  # type: ignore[import]
 
 from . import _results, _task
 from ._errors import ProgrammingError
-from ._preloading import Hints, codes_in
+from ._inspection import Sightings
 
 _PLAIN = (int, float, str, bytes)
 _SMALL_LENGTH = 100
@@ -40,7 +39,8 @@ def members(call: _task.Call, items: Sequence[object], shares: int, classes: lis
         whole = _Pickler(common)
         whole.dump((call, common.objects, common.variables, decimal.getcontext()))
         whole.dump((list(classes), *_watched(whole.generators, items)))
-        return made | {"call": whole.file.getvalue(), "hints": pickle.dumps(_hints(call, whole))}
+        hints = common.seen.hints(call.function, ["pyarrow"] * (not items), loads_late=whole.has_polars)
+        return made | {"call": whole.file.getvalue(), "hints": pickle.dumps(hints)}
 
 
 def _pickled(item: object, common: "_Common") -> bytes:
@@ -88,24 +88,6 @@ def _held_by(items: Sequence[object]) -> list[object]:
     return held
 
 
-def _hints(call: _task.Call, whole: "_Pickler") -> Hints:
-    codes = [code for each in whole.common.codes for code in codes_in(each)]
-    names = {name for code in codes for name in code.co_names}
-    imports: list[tuple[str, tuple[str, ...]]] = []
-    if isinstance(body := getattr(call.function, "__code__", None), types.CodeType):
-        steps = [step for step in dis.get_instructions(body) if step.opname != "EXTENDED_ARG"]
-        imports = [(step.argval, taken.argval or ()) for level, taken, step in zip(steps, steps[1:], steps[2:])
-                   if step.opname == "IMPORT_NAME" and level.argval == 0]
-    if isinstance(call, _task.BatchCall):
-        imports.append(("pyarrow", ()))
-    return Hints(
-        loads_late=whole.has_polars,
-        steers_imports=not names.isdisjoint(["environ", "putenv", "addsitedir"]) or {"sys", "path"} <= names,
-        imports=imports,
-        assigned_globals=frozenset(step.argval for code in codes for step in dis.get_instructions(code)
-                                   if step.opname in ("STORE_GLOBAL", "STORE_ATTR")))
-
-
 class _Namespace:
     """Becomes the module that holds one set of globals."""
 
@@ -124,7 +106,7 @@ class _Common:
         self.classes = classes
         self.of_call: dict[int, object] = {}
         self.objects: list[object] = []
-        self.codes: set[types.CodeType] = set()
+        self.seen = Sightings()
         self.variables: dict[_Namespace, dict[str, object]] = {}
         self._numbers: dict[int, int] = {}
         self._namespaces: dict[int, _Namespace] = {}
@@ -151,6 +133,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def reducer_override(self, value: Any) -> Any:
         self.has_polars |= type(value).__module__.startswith("polars.")
+        self.common.seen.note(value, _is_own)
         if _is_own_class(value) and value not in self.common.classes:
             self.common.classes.append(value)
         for module in _task.RANDOM_MODULES:
@@ -171,7 +154,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         reduced = super().reducer_override(value)
         if isinstance(value, types.FunctionType) and reduced is not NotImplemented:
             make, (code, _, *arguments), *state = reduced
-            self.common.codes.add(code)
+            self.common.seen.codes.add(code)
             return _task.function_in, (self.common.namespace(value.__globals__), make, code, *arguments), *state
         return reduced
 

@@ -15,6 +15,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 
+_TWISTER_BYTES = 624 * 4
+
 
 class Hints(NamedTuple):
     """What the client has seen in the function's code and values."""
@@ -26,6 +28,8 @@ class Hints(NamedTuple):
     # The modules that it imports in its own body, with the names that it takes from them.
     imports: list[tuple[str, tuple[str, ...]]]
     assigned_globals: frozenset[str]
+    # It can change nothing but its own objects and the global random generators.
+    only_computes: bool
 
 
 class _Lesson(NamedTuple):
@@ -105,10 +109,20 @@ class Preloader:
                 each.__init__(spawn_key=each.spawn_key, pool_size=each.pool_size)
             elif isinstance(each, numpy.MT19937):
                 # Its constructor takes as long as a fork.
-                key = sys.modules["numpy"].frombuffer(os.urandom(624 * 4), "uint32")
+                key = sys.modules["numpy"].frombuffer(os.urandom(_TWISTER_BYTES), "uint32")
                 each.state = {"bit_generator": "MT19937", "state": {"key": key.tolist(), "pos": 624}}
             else:
                 each.state = type(each)().state
+
+    def reseed_for_next_item(self) -> None:
+        """In a fork whose last item only computed."""
+        random.seed()
+        if numpy := sys.modules.get("numpy.random"):
+            numpy.seed()
+        if numba := sys.modules.get("numba._helperlib"):
+            for state in [numba.rnd_get_py_state_ptr(), numba.rnd_get_np_state_ptr()]:
+                numba.rnd_seed(state, os.urandom(_TWISTER_BYTES))
+        self.reseed()
 
     def lesson(self) -> _Lesson | None:
         """In a fork: what it has had to do for itself."""

@@ -1,4 +1,4 @@
-"""An interpreter's part in a job. It loads the function once, and forks for each item or task of batches."""
+"""An interpreter's part in a job. It loads the function once, and runs it only in forks."""
 
 import functools
 import mmap
@@ -6,6 +6,7 @@ import os
 import pickle
 import shutil
 import sys
+import time
 import traceback
 import zipfile
 from collections.abc import Callable
@@ -17,6 +18,10 @@ from ._task import ItemTable, Task, trace
 BATCH, MESSAGE, STATUS, NEXT, ENDED, RAISED = b"B", b"M", b"S", b"N", b"E", b"R"
 
 _NOTE_BYTES = 1 << 20
+
+# About what a fork costs after heavy imports, and the most that is loaded in that time.
+_FORK_SECONDS = 0.015
+_MOST_RELOADED_BYTES = 20_000_000
 
 
 def serve(shipment: zipfile.ZipFile, worker: Any) -> None:
@@ -30,13 +35,15 @@ def serve(shipment: zipfile.ZipFile, worker: Any) -> None:
 
 class _Server:
     def __init__(self, shipment: zipfile.ZipFile, worker: Any) -> None:
-        self._shipment = shipment
+        self._call = shipment.read("call")
         self._worker = worker
         self._folder = os.path.abspath("work")
         self._items = ItemTable(shipment.read("items")) if "items" in shipment.namelist() else None
         self._hints = pickle.loads(shipment.read("hints"))
         self._preloader = Preloader(self._hints)
         self._task: Task | None = None
+        # Whether a fork runs a whole task's items, each with a new copy of the function.
+        self._reloads = not hasattr(os, "fork")
         # A fork leaves its last word here. A pipe might be held open by a program that it has started.
         self._note = mmap.mmap(-1, _NOTE_BYTES)
 
@@ -45,46 +52,68 @@ class _Server:
         if not (self._hints.loads_late or self._task or self._attempt(self._preload)):
             return False
         if self._items is None:
-            return self._in_new_process(self._run_batches)
+            return bool(self._in_new_process(functools.partial(self._attempt, self._run_batches)))
         self._worker.send(NEXT)
-        while (order := self._worker.receive())[0] == BATCH:
-            if all(map(self._serve_item, self._items.numbers(int(order[1])))):
-                self._worker.send(NEXT)
+        numbers = self._next_share()
+        while numbers:
+            numbers = self._in_new_process(functools.partial(self._run_items, numbers))
         return True
 
     def _preload(self) -> None:
         with self._preloader.importing():
-            self._task = Task(self._shipment)
+            self._task = Task(self._call)
         self._preloader.leave_as_they_are(self._task.shipped_randomness())
         self._preloader.import_named()
+        if self._items and self._hints.only_computes and len(self._call) <= _MOST_RELOADED_BYTES:
+            began = time.process_time()
+            Task(self._call)
+            self._reloads |= time.process_time() - began < _FORK_SECONDS
 
-    def _serve_item(self, number: int) -> bool:
-        self._worker.send(STATUS, b"item %d" % number)
-        return self._in_new_process(functools.partial(self._run_item, number))
+    def _next_share(self) -> range:
+        """Empty at the task's end."""
+        assert self._items
+        kind, share = self._worker.receive()
+        return self._items.numbers(int(share)) if kind == BATCH else range(0)
+
+    def _run_items(self, numbers: range) -> range:
+        """As many as one process may. Gives those that are next."""
+        while True:
+            self._worker.send(STATUS, b"item %d" % numbers[0])
+            succeeded = self._attempt(functools.partial(self._run_item, numbers[0]))
+            if succeeded and len(numbers) == 1:
+                self._worker.send(NEXT)
+            numbers = numbers[1:] if succeeded and len(numbers) > 1 else self._next_share()
+            # pandas and statsmodels draw with it, and it keeps the figures.
+            if not (numbers and succeeded and self._reloads) or "matplotlib.pyplot" in sys.modules:
+                return numbers
+            self._empty_folder()
+            self._preloader.reseed_for_next_item()
 
     def _run_item(self, number: int) -> None:
         assert self._items
-        for message in self._loaded().run_item(number, self._items.pickled(number)):
+        if self._reloads or not self._task:
+            self._task = Task(self._call)
+        for message in self._task.run_item(number, self._items.pickled(number)):
             self._worker.send(MESSAGE, message)
 
     def _run_batches(self) -> None:
-        task = self._loaded()
+        self._task = self._task or Task(self._call)
         self._worker.send(NEXT)
         while (order := self._worker.receive())[0] == BATCH:
-            for message in task.run_batches(order[1]):
+            for message in self._task.run_batches(order[1]):
                 self._worker.send(MESSAGE, message)
             self._worker.send(NEXT)
 
-    def _loaded(self) -> Task:
-        self._task = self._task or Task(self._shipment)
-        return self._task
-
     def _attempt(self, work: Callable[[], None]) -> bool:
         """Tells the worker why, if it fails."""
+        own = os.getpid()
         try:
             work()
             return True
         except BaseException as error:
+            if os.getpid() != own:
+                # A fork of the function's own, which has called sys.exit.
+                os._exit(error.code if isinstance(error, SystemExit) and isinstance(error.code, int) else 1)
             if self._task is None or isinstance(error, ImportError):
                 self._worker.unfit("".join(traceback.format_exception_only(type(error), error)))
             else:
@@ -92,11 +121,11 @@ class _Server:
                 self._worker.send(RAISED, text.encode(errors="backslashreplace"))
             return False
 
-    def _in_new_process(self, work: Callable[[], None]) -> bool:
-        """Whether it succeeded. If the fork ends in any other way, so does this process."""
+    def _in_new_process(self, work: Callable[[], Any]) -> Any:
+        """Gives what it returns. If the fork ends in any other way, so does this process."""
         if not hasattr(os, "fork"):
             self._enter_folder()
-            return self._attempt(work)
+            return work()
         self._note[0] = 0
         child = os.fork()
         if child == 0:
@@ -105,27 +134,23 @@ class _Server:
         if status:
             os._exit(status if status > 0 else 128 - status)
         if not self._note[0]:
-            self._worker.send(ENDED)
+            # The worker expects no such reply, and reports that the function has ended its process.
+            self._worker.send(b"?")
             os._exit(0)
-        succeeded, lesson = pickle.loads(self._note)
+        returned, lesson = pickle.loads(self._note)
         if lesson:
             self._preloader.learn(lesson)
-        if os.listdir(self._folder):
-            shutil.rmtree(self._folder)
-            os.mkdir(self._folder)
-        return bool(succeeded)
+        self._empty_folder()
+        return returned
 
-    def _run_fork(self, work: Callable[[], None]) -> None:
-        own = os.getpid()
+    def _run_fork(self, work: Callable[[], Any]) -> None:
         try:
             self._enter_folder()
             self._preloader.reseed()
-            succeeded = self._attempt(work)
-            # Not a fork of the function's own, which may come this way too.
-            if os.getpid() == own:
-                note = pickle.dumps((succeeded, self._preloader.lesson() if succeeded else None))
-                note = note if len(note) <= _NOTE_BYTES else pickle.dumps((succeeded, None))
-                self._note[:len(note)] = note
+            returned = work()
+            note = pickle.dumps((returned, self._preloader.lesson()))
+            note = note if len(note) <= _NOTE_BYTES else pickle.dumps((returned, None))
+            self._note[:len(note)] = note
         finally:
             os._exit(0)
 
@@ -134,3 +159,10 @@ class _Server:
         os.environ["PWD"] = os.environ["TMPDIR"] = self._folder
         if tempfile := sys.modules.get("tempfile"):
             setattr(tempfile, "tempdir", None)
+
+    def _empty_folder(self) -> None:
+        for entry in list(os.scandir(self._folder)):
+            if entry.is_dir(follow_symlinks=False):
+                shutil.rmtree(entry.path)
+            else:
+                os.remove(entry.path)

@@ -9,7 +9,6 @@ import pickle
 import sys
 import traceback
 import types
-import zipfile
 from array import array
 from collections.abc import Callable, Iterator
 from itertools import accumulate
@@ -112,8 +111,10 @@ class ItemTable:
 class Task:
     """The function, as it was when it was shipped. It gives messages for the client, or rows to store."""
 
-    def __init__(self, shipment: zipfile.ZipFile) -> None:
-        unpickler = _Unpickler(io.BytesIO(shipment.read("call")))
+    def __init__(self, call: bytes) -> None:
+        # Or it would get an earlier copy's classes, with whatever has been set on them.
+        sys.modules[shipped_name(CLOUDPICKLE)]._DYNAMIC_CLASS_TRACKER_BY_ID.clear()
+        unpickler = _Unpickler(io.BytesIO(call))
         self._call, self._common, variables_of_items, rounding = unpickler.load()
         decimal.setcontext(rounding)
         for holder, variables in variables_of_items.items():
@@ -185,11 +186,7 @@ class BatchCall(Call):
                     yield _stored_rows.as_csv(each) if _STORED else each.serialize().to_pybytes()
 
     def _conform(self, pa: Any, made: Any) -> Any:
-        pandas = sys.modules.get("pandas")
-        if pandas and isinstance(made, pandas.DataFrame):
-            table = pa.Table.from_pandas(made, preserve_index=any(made.index.names))
-        else:
-            table = pa.table(made)
+        table = as_table(made)
         if sorted(table.column_names) != sorted(self.schema.names):
             raise ValueError(f"The function gave the columns {table.column_names}, not {self.schema.names}.")
         table = table.select(self.schema.names)
@@ -198,6 +195,14 @@ class BatchCall(Call):
             if any(_changes(pa, chunk, field.type) for chunk in column.chunks):
                 raise ValueError(f"Column {field.name} has a value of {column.type} that {field.type} can't hold.")
         return fitted
+
+
+def as_table(frame: Any) -> Any:
+    """An index of pandas becomes columns if it has a name."""
+    pa, pandas = importlib.import_module("pyarrow"), sys.modules.get("pandas")
+    if pandas and isinstance(frame, pandas.DataFrame):
+        return pa.Table.from_pandas(frame, preserve_index=any(frame.index.names))
+    return pa.table(frame)
 
 
 def _changes(pa: Any, given: Any, wanted: Any) -> bool:

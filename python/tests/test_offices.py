@@ -1,14 +1,19 @@
 """Functions in offices that PythonIT sets up, or strikes."""
 
+import json
 import multiprocessing
 import os
+import random
+import subprocess
+import sys
 import time
 import unittest
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import deskfarm  # type: ignore[import]
-from cluster import farm
+from cluster import command, eventually, farm, states
 
 
 def wait_at(gate: Path) -> None:
@@ -17,6 +22,29 @@ def wait_at(gate: Path) -> None:
     (gate / folders[folders.index("peers") + 1]).touch()
     while not (gate / "open").exists():
         time.sleep(0.05)
+
+
+PAID: list[float] = []
+
+
+def reserve(seed: int) -> float:
+    PAID.append(random.Random(seed).random())
+    return sum(PAID)
+
+
+def reserving(folder: Path) -> Callable[[int], float]:
+    def watched(seed: int) -> float:
+        with (folder / "q4-calls").open("a") as calls:
+            calls.write(f"{seed}\n")
+        if seed == 50:
+            wait_at(folder / "stored")
+        if seed == 150 and not (folder / "q4-mended").exists():
+            while not (folder / "stored" / "open").exists():
+                time.sleep(0.05)
+            raise ValueError("no rate")
+        return reserve(seed)
+
+    return watched
 
 
 class Churn(unittest.TestCase):
@@ -29,6 +57,24 @@ class Churn(unittest.TestCase):
             return number * number
 
         self.assertEqual(farm.map(square, range(200), tasks=64), [number * number for number in range(200)])
+
+    def test_stored(self) -> None:
+        """Its client is killed too, and one item fails until it is retried."""
+        client = subprocess.Popen([sys.executable, "-c", "from test_offices import *; "
+                                   "farm.map(reserving(Path.cwd()), range(200), output='/q4', name='q4')"])
+        eventually(lambda: os.listdir("stored") or client.poll())
+        client.kill()
+        client.wait()
+        eventually(lambda: states("q4") == ["failed"])
+        [failed] = [job for job in json.loads(command("job", "list", "--json")) if job["name"] == "q4"]
+        before = Path("q4-calls").read_text().split()
+        Path("q4-mended").touch()
+        command("job", "retry", str(failed["id"]))
+        again = set(Path("q4-calls").read_text().split()[len(before):])
+        self.assertEqual(len(again), 200 - failed["output_records"])
+        self.assertGreater(failed["output_records"], 0)
+        with multiprocessing.get_context("fork").Pool(2, maxtasksperchild=1) as new_processes:
+            self.assertEqual(farm.results("/q4"), new_processes.map(reserve, range(200), chunksize=1))
 
     def test_map_batches(self) -> None:
         gate = Path("map_batches").absolute()

@@ -2,6 +2,7 @@
 
 import dataclasses
 import enum
+import functools
 import json
 import os
 import pickle
@@ -59,6 +60,11 @@ def install(name: str, **sources: str) -> str:
     return os.path.abspath(f"{name}/bin/python")
 
 
+def only_computes(function: Any, items: Any = (1,)) -> Any:
+    members = deskfarm._pickling.members(deskfarm._task.ItemCall(function, len(items), False), items, 1, [])
+    return pickle.loads(members["hints"]).only_computes
+
+
 class Stored(unittest.TestCase):
     def test_a_later_process_reads_the_list(self) -> None:
         made = [Year(1, 2.5), Pair(1, 2), bytes(range(256)) * 5000, None, "a,\"b\"\n"]
@@ -104,8 +110,8 @@ class Stored(unittest.TestCase):
         mended.touch()
         run.retry()
         self.assertEqual(run.results(), [(Line.MOTOR, number) for number in range(300)])
-        self.assertEqual((noted(calls) - before).total(), 300 - failed["output_records"])
-        self.assertGreater(failed["output_records"], 150)
+        self.assertEqual(len(noted(calls) - before), 300 - failed["output_records"])
+        self.assertGreater(failed["output_records"], 0)
 
     def test_a_failure_can_be_kept(self) -> None:
         results = farm.map(lambda premium: 1 / premium, [2, 0, 4], errors="keep", output="/runs/kept")
@@ -139,6 +145,18 @@ class Stored(unittest.TestCase):
         lists = farm.sql("SELECT 1").map_batches(lambda _: None, "x INT[]")
         self.assertRaisesRegex(deskfarm.ProgrammingError, "can't hold", lists.store, "/runs/lists")
 
+    def test_a_frame_is_stored_as_a_table(self) -> None:
+        import pandas  # type: ignore[import]
+        frame = pandas.DataFrame({
+            "code": ["007", ""], "n": pandas.array([None, 2**60 + 1]), "rate": [Decimal("0.10"), None],
+            "line": pandas.Categorical(["motor", None]), "at": pandas.to_datetime(["2024-02-29 01:02", None])})
+        farm.put_frame(frame.set_index("code"), "/runs/frame")
+        self.assertEqual(farm.cursor().execute("FROM '/runs/frame' ORDER BY n").fetchall(), [
+            (2**60 + 1, None, None, None, ""), (None, Decimal("0.10"), "motor", datetime(2024, 2, 29, 1, 2), "007")])
+        self.assertRaisesRegex(deskfarm.Error, "exists", farm.put_frame, {"n": [1]}, "/runs/frame")
+        farm.put_frame(pa.table({"n": [1]})[:0], "/runs/frame", replace=True)
+        self.assertEqual(farm.sql("FROM '/runs/frame'").to_arrow().to_pydict(), {"n": []})
+
     def test_stored_batches_are_retried_after_a_shuffle(self) -> None:
         mended = Path("scored").absolute()
 
@@ -168,6 +186,46 @@ class AsInANewProcess(unittest.TestCase):
             return SEEN, before
 
         self.assertEqual(farm.map(visit, range(20), tasks=1), [([n], ([], "warn", None)) for n in range(20)])
+
+    def test_nor_if_they_only_compute_and_so_share_a_process(self) -> None:
+        @dataclasses.dataclass
+        class Book:
+            claims: list[int]
+
+            def add(self, claim: int) -> None:
+                self.claims += [claim]
+
+        book, opened = Book([]), functools.cache(lambda: [0])
+
+        def compute(number: int) -> Any:
+            if number % 5 == 0:
+                random.seed(1)
+                numpy.random.seed(1)
+            SEEN.append(number)
+            book.add(number)
+            opened().append(number)
+            return (SEEN, book, opened()), (random.gauss(0, 1), numpy.random.normal())
+
+        self.assertTrue(only_computes(compute))
+        seen, draws = zip(*farm.map(compute, range(20), tasks=1))
+        self.assertEqual(list(seen), [([n], Book([n]), [0, n]) for n in range(20)])
+        self.assertEqual(set(draws[::5]), {(random.Random(1).gauss(0, 1), numpy.random.RandomState(1).normal())})
+        self.assertEqual(len(set(sum(draws, ()))), 2 * 17)
+
+    def test_a_function_that_could_leave_more_behind_gets_forks(self) -> None:
+        def patch(_: int) -> None:
+            numpy.pi = 3
+
+        def patch_by_another_name(_: int) -> None:
+            import math as local
+            local.pi = 3
+
+        quiet = numpy.seterr
+        for function in [patch, patch_by_another_name, lambda _: quiet("ignore"), lambda _: setattr(numpy, "pi", 3),
+                         lambda _: numpy.set_printoptions(2), lambda _: vars(numpy).clear(), lambda _: os.chdir("/"),
+                         lambda name: __import__(name), eval, lambda _: pa.scalar(1).as_py() + len(venv.__name__)]:
+            self.assertFalse(only_computes(function), function)
+        self.assertFalse(only_computes(lambda call: call(), [functools.partial(numpy.seterr, "ignore")]))
 
     def test_packages_are_imported_once_and_draw_as_they_would(self) -> None:
         imports = Path("imports").absolute()

@@ -58,3 +58,7 @@ assert f"one year in 200: {np.quantile(years, 0.995)}" in Path("printed").read_t
 
 assert read("changed.csv") == [original[0] | {"paid_cents": "21504"}]
 assert read("latest.csv") == triangle(corrected, "2025-12-31") != triangle(original, "2025-12-31")
+
+printed = Path("printed").read_text()
+if Path("q4.job").exists():
+    assert "coefficients: [ 7.  -0.5  0.3  0.2  0. ]" in printed and "1000 scenarios; " in printed

@@ -185,10 +185,14 @@ class AnalystsIT {
     return printed.toString();
   }
 
-  /** A page's blocks of shell, Python and R, as scripts. */
+  /**
+   * A page's blocks of shell, Python and R, as scripts. The cookbook's last two recipes take
+   * minutes and download packages, so they need {@code -Dslow=true}.
+   */
   private static List<String> commandsOf(String page) throws Exception {
+    String text = Files.readString(Deskfarm.LAUNCHER.resolveSibling(page));
     return Pattern.compile("(?s)```(sh|python|r)\n(.*?)```")
-        .matcher(Files.readString(Deskfarm.LAUNCHER.resolveSibling(page)))
+        .matcher(Boolean.getBoolean("slow") ? text : text.replaceFirst("(?s)\n## A GLM .*", ""))
         .results()
         .map(
             block ->

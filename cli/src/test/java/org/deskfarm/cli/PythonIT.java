@@ -62,7 +62,7 @@ final class PythonIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"map", "map_batches"})
+  @ValueSource(strings = {"map", "map_batches", "stored"})
   void aFunctionOutlivesItsPcAndTheLeader(String call) throws Exception {
     Path gate = Files.createDirectory(folder.resolve(call));
     var python = new FutureTask<>(() -> unittest(farm.profile(), "offices.Churn.test_" + call));

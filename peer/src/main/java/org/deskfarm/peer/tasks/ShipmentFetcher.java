@@ -26,12 +26,16 @@ import org.deskfarm.peer.disk.ShippedCopies;
 import org.deskfarm.transfer.Bytes;
 import org.deskfarm.transfer.Transfers;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes a job's {@link LargeShipments} local: from what this PC has kept, or else from the
  * neighbour that the leader names, or else from their holders.
  */
 final class ShipmentFetcher {
+  private static final Logger log = LoggerFactory.getLogger(ShipmentFetcher.class);
+
   /** The neighbour may be waiting for the same chunk. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
@@ -43,6 +47,8 @@ final class ShipmentFetcher {
   private final Path folder;
   private final LongConsumer progress;
   private @Nullable Contact neighbour;
+  private int fromNeighbour;
+  private int fromHolders;
 
   ShipmentFetcher(Tools tools, Path folder, LongConsumer progress) {
     this.tools = tools;
@@ -74,6 +80,14 @@ final class ShipmentFetcher {
         }
       }
     }
+    if (!extents.isEmpty()) {
+      log.info(
+          "Job {}: {} shipped chunks were kept here, {} came from a neighbour and {} from holders",
+          order.getTask().getJob(),
+          extents.size() - fromNeighbour - fromHolders,
+          fromNeighbour,
+          fromHolders);
+    }
     return extents;
   }
 
@@ -95,6 +109,7 @@ final class ShipmentFetcher {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     for (Contact from = neighbour; from != null; Thread.sleep(PAUSE)) {
       if (transfers.fetchWholeFrom(from, object, receiver) != null) {
+        fromNeighbour++;
         return true;
       } else if (System.nanoTime() - deadline > 0 || transfers.isSuspect(from.getName())) {
         break;
@@ -102,7 +117,9 @@ final class ShipmentFetcher {
     }
     neighbour = null;
     try {
-      return transfers.fetchWhole(object, receiver) != null;
+      boolean fetched = transfers.fetchWhole(object, receiver) != null;
+      fromHolders += fetched ? 1 : 0;
+      return fetched;
     } catch (Requests.Unreachable noLeader) {
       return false;
     }

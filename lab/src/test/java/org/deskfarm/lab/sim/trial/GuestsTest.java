@@ -7,8 +7,10 @@ import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Stage;
+import org.junit.jupiter.api.Tag;
 
 /** Short queries in an office whose slots all run long tasks. */
+@Tag("slow")
 class GuestsTest {
   private static final int PCS = 4;
 
