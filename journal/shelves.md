@@ -71,8 +71,8 @@ The log now has each floor's depots, each writer's turn and the homes, as change
 What this gains on real machines has not been measured here: the simulator charges nothing for a connection.
 
 A list is now rebuilt only when a depot has changed, which was 3 to 7% of the leader's thread, and writers that only hold leases get corrections too.
-Writers were told that a lopsided floor had one switch, so that its few other PCs wouldn't take a copy of everything. That put three copies on one switch where there was a choice, and is gone.
-A modelled job on 48 PCs and 2 had taken 76 s without it and 42 with it, so such a floor is slower again.
+Writers are told that a lopsided floor has one switch, if its few other PCs would each take over a gigabyte. That puts three copies on one switch where there was a choice, so we took it out.
+**That failed:** a modelled job on floors of 48 PCs and 2 then took 3.7 times its limit, where `NightTest` allows 3, and the exception is back. The choice between speed and spread on such a floor is open.
 Writers, holders that heal and the leader now judge a switch by one rule, `SwitchFit`. A writer asks the leader before it puts all three on one switch, unless the peers on others are a thousand times slower.
 The leader, when it is asked, still passes over a peer that is 500 MB ahead of its floor, as it does for files.
 

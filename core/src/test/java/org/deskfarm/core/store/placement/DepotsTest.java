@@ -241,7 +241,7 @@ class DepotsTest {
     }
     uneven.run(100);
 
-    assertThat(new FakeShuffle(uneven, 1, 100e9).writeInTurns(46, 5, RUN))
+    assertThat(new FakeShuffle(uneven, 1, 3e9).writeInTurns(46, 5, RUN))
         .allMatch(holders -> holders.stream().anyMatch(annexe::contains));
   }
 
