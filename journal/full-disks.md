@@ -25,15 +25,15 @@ Writers still choose among their depots by the whole wait, so a long queue gets 
 The bed is Load in miniature: 13 real peers, 256 maps with runs of 630 kB, and disks of 1.75 MB/s, so a run takes a disk 0.36 s, as on Load.
 Every size in the rules was scaled down alike, by 57. Ports were not capped. The disks' limit is about 28 s. These are single runs on a busy machine.
 
-| | Syncs at once, as before | The queue |
-|---|--:|--:|
-| The job, s | 60.5 | 35.7 |
-| Maps done, s | 54.8 | 30.1 |
-| Each disk's writing, s | 34 to 52 | 29 to 34 |
-| Writes that left a holder; their own disk | 221; 28 | 0; 0 |
-| Backups | 36 | 122 |
+| | Syncs at once, as before | The queue, with excuses | Those counted as progress |
+|---|--:|--:|--:|
+| The job, s | 60.5 | 35.7 | **32.3** |
+| Maps done, s | 54.8 | 30.1 | 27.9 |
+| Each disk's writing, s | 34 to 52 | 29 to 34 | 22 to 34 |
+| Writes that left a holder; their own disk | 221; 28 | 0; 0 | 0; 2 |
+| Backups | 36 | 122 | 0 |
 
-With the queue the disks wrote at their cap from the fourth second to the 28th. The first run also lost its leader for 19 s. The peers shared one file system, in which a capped
+With the queue the disks wrote at their cap through most of the maps. The last run is of a later build, with other changes too. The first run also lost its leader for 19 s. The peers shared one file system, in which a capped
 write can hold up another peer's, so the bed may overstate the old collapse. **Load itself has not been run again.**
 
 ## What failed
