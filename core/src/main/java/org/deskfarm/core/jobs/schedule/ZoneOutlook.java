@@ -67,7 +67,8 @@ record ZoneOutlook(
 
   private @Nullable MapOffer lacked(Bands bands, int open, int holders) {
     int mine = open & own;
-    if (mine == 0) {
+    // Other jobs may fill the zone of its bands for any time.
+    if (mine == 0 && !(imports && spare)) {
       return null;
     } else if (holders == 0) {
       // A zone with few PCs has few of a group's blocks, and would draw the rest across its link.

@@ -163,6 +163,28 @@ class LastingObstaclesTest {
   }
 
   @EverySeed
+  void soDoesInputThatOnlyThatFloorHas(long seed) {
+    var scene = new Scene(seed, new Office.Plan(18, 2, 1, SLOW_TRUNK), 24);
+    List<Pc> filled = scene.office.pcs.subList(0, 9);
+    occupy(scene, filled);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 500, 6).setPureMap(true));
+    scene.awaitAttempt(attempt -> attempt.task.hasReduce());
+
+    scene.office.attempts.stream()
+        .filter(map -> map.task.getJob() == job && map.name.getBands() != 0)
+        .flatMap(map -> map.task.getMap().getSplitsList().stream())
+        .map(split -> holders(scene, split.getChunks(0).getObject().getId()))
+        .filter(all -> all.stream().anyMatch(filled::contains))
+        .map(all -> all.stream().filter(pc -> !filled.contains(pc)).toList())
+        .filter(others -> others.stream().noneMatch(pc -> isSeat(scene, pc)))
+        .min(Comparator.comparingInt(List::size))
+        .orElseThrow()
+        .forEach(Pc::crash);
+
+    scene.awaitCommit(job);
+  }
+
+  @EverySeed
   void damageToAnAttemptsOwnObjectsEndsTheJob(long seed) {
     var scene = new Scene(seed, 5);
     scene.office.pcs.forEach(pc -> pc.losesOwnObjects = true);
