@@ -17,7 +17,7 @@ It also wrote a run twice where a peer writes it three times, read all columns w
 A second copy of `core` adds each block's length to a counter. A call into a library, or an allocation, counts ten. So **a library's loops and cache misses are not seen.**
 
 **A step costs 2 ns on a standard core.** That was a first guess, and was left, since with it the modelled leader of the Office is 98% busy in the maps (really 80%, and 11% waiting for a core), and the Fleet's 40% (50%, and 37% waiting).
-The simulator itself, on cores about twice as fast and with both compilers, takes 0.45 to 0.55 ns a step in long nights, and 1.7 in the Office's short one. If leaders get the optimising compiler, divide the price by 1.45.
+The simulator itself, on cores about twice as fast and with both compilers, takes 0.45 to 0.55 ns a step in long nights, and 1.7 in the Office's short one. Leaders later got the optimising compiler, so the price was divided by 1.45; the figures below are from before that.
 
 A leader's seat is on a PC drawn at random, and goes when that PC does. An election takes 0.5 s, or 2 s after a silence; the rest is the product's own code.
 

@@ -85,5 +85,4 @@ Not tried: giving one peer in sixteen both compilers and moving the seats to tho
 
 - A successor should keep the depots and homes that the peers have. By arithmetic, a lease in so short a job is also well under 5 s for most of it.
 - A leader is sure of who has left only after 2 s and 1.5 ms for each peer, if anyone is missing. Peers that are not connected to the heir still take turns.
-- A job of lower priority that wants over a quarter of the slots ends the leases of the one above it.
-- Reduces are not leased, and ask where to store.
+- Leases now last [beside a second job](cheaper-dealing.md#a-second-large-job), and short reduces are [queued](short-tails.md).

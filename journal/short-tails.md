@@ -24,7 +24,7 @@ Each reduce was ordered only when the one before had computed, and asked the lea
   A quick PC is trusted only with the square root of its speed, since it may just have had less to send.
 - A PC that is twice as slow as most takes no other's range, and backs no reduce up, until nothing has finished for as long as it would take.
 - **A slot's next reduce is queued** behind its first, if reduces should take under 3 s and the PC keeps pace. It is taken back if the first proves both long and late.
-- **A reduce's order says where to store** its first eight chunks. It asks the leader only if one of those PCs fails.
+- **A reduce's order says where to store** its first eight chunks, if reduces take under 5 s. It asks the leader only if one of those PCs fails.
 - The commit no longer looks at every part in every tick while it waits for tags.
 
 ## What each change gained
@@ -44,7 +44,7 @@ A PC that is five times as slow finishes only five maps, so the first guess hid 
 | Before | 70 s | 37 s |
 | Balanced homes, and the commit | 76 s | 10 s |
 
-Its reduces store seven chunks each, and their 140,000 questions had filled a fifth of the leader's thread.
+Its reduces store seven chunks each, and their 140,000 questions fill a fifth of the leader's thread. Advice ended that, but [went stale](cheaper-dealing.md#what-stands-in-the-way) in their long queues.
 
 **Taking a queued reduce back went wrong twice.** At first it went when the one ahead had run 1.5 times as long as was guessed. The guess was low, so sound queues were broken up, some just as they began, and cold PCs fetched their ranges again.
 Then it went after 3 s, and on the modelled Office, whose reduces take 3.1 s, all 790 went at once. Now some reduce must have finished, to say what is late.

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Words the orders that start one job's attempts. */
 final class AttemptOrders {
-  private static final long ADVICE_MILLIS = 30_000;
+  private static final long ADVICE_MILLIS = 5_000;
   private static final long USUAL_CHUNK_BYTES = 5_000_000;
 
   private final LoggedJob job;
