@@ -46,7 +46,8 @@ public final class JobLoad {
 
   /**
    * Takes deskfarm's launcher, the folder of a {@link SeededHistory}, the workplace, how many real
-   * peers, stand-ins, chunks and maps, and then the leader's fate in each job.
+   * peers, stand-ins, chunks and maps, a split's milliseconds, and then the leader's fate in each
+   * job.
    */
   public static void main(String[] arguments)
       throws IOException, InterruptedException, ExecutionException {
@@ -59,11 +60,12 @@ public final class JobLoad {
             Integer.parseInt(arguments[4]),
             List.of());
     var load = new JobLoad(bed, Integer.parseInt(arguments[5]), Integer.parseInt(arguments[6]));
+    bed.operator.parameters.put(Workplace.SPLIT_MILLIS, arguments[7]);
     bed.awaitPresent(0);
     bed.arrive(bed.crowd.size, ARRIVAL_PER_PEER.multipliedBy(bed.crowd.size));
     load.rest();
     System.out.println(JobMeter.HEADING);
-    for (String fate : List.of(arguments).subList(7, arguments.length)) {
+    for (String fate : List.of(arguments).subList(8, arguments.length)) {
       load.play(Fate.valueOf(fate.toUpperCase(Locale.ROOT)));
     }
   }

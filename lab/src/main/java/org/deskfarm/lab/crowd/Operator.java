@@ -6,7 +6,9 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.deskfarm.core.env.Identity;
@@ -32,6 +34,7 @@ import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Placement;
 import org.deskfarm.format.wire.PolicyChange;
+import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
@@ -55,6 +58,9 @@ final class Operator {
   private static final Duration RENAME_PAUSE = Duration.ofMillis(20);
   static final Identity ADMIN = new Identity(Identity.Role.ADMIN, "it");
   static final ByteString KEY = ByteString.copyFrom(new byte[32]);
+
+  /** For every job. */
+  final Map<String, String> parameters = new HashMap<>();
 
   private final BlockingRequests requests;
   private final AtomicLong longestWaitMillis = new AtomicLong();
@@ -145,6 +151,7 @@ final class Operator {
             .setReplace(true)
             .setMaps(maps)
             .setReducers(reducers)
+            .setProgram(Program.newBuilder().putAllParameters(parameters))
             .setKey(KEY);
     return ask(JobRequest.newBuilder().setSubmit(submit)).getJob();
   }

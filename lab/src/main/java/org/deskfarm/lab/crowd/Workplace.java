@@ -17,6 +17,10 @@ enum Workplace {
    */
   MACHINES;
 
+  /** A job's parameter: how long a split takes on one of the {@link #MACHINES}. */
+  static final String SPLIT_MILLIS = "split_millis";
+
+  private static final int USUAL_SPLIT_MILLIS = 100;
   private static final int SITES = 3;
   private static final int PEERS_PER_MACHINE = 20;
   private static final int CORES_PER_MACHINE = 4;
@@ -63,7 +67,10 @@ enum Workplace {
       // The reduces of a small job are as short as maps.
       return task.hasReduce() && task.getReducers() > FEW_REDUCERS
           ? random.nextLong(700, 2_100)
-          : random.nextLong(50, 150);
+          : Math.round(
+              random.nextDouble(0.5, 1.5)
+                  * splitMillis(task)
+                  * Math.max(1, task.getMap().getSplitsCount()));
     }
     long bytes =
         task.getMap().getSampleKeys() > 0
@@ -73,6 +80,13 @@ enum Workplace {
                 .sum();
     // At this pace 20,000 slots map 250 TB in ten minutes.
     return Math.max(bytes / 21_000, random.nextLong(2_000, 6_000));
+  }
+
+  private static int splitMillis(Task task) {
+    return task.getMap().getSampleKeys() > 0
+        ? USUAL_SPLIT_MILLIS
+        : Integer.parseInt(
+            task.getProgram().getParametersOrDefault(SPLIT_MILLIS, "" + USUAL_SPLIT_MILLIS));
   }
 
   private int machine(int number) {
