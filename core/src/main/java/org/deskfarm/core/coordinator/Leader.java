@@ -45,7 +45,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
   private final QuarantineLeader quarantine;
   private final Departments departments;
   private final Map<RequestId, PendingRequest> inTurn = new HashMap<>();
-  private boolean deposed;
+  private boolean jobsTakenUp; private boolean deposed;
 
   Leader(
       Loop loop,
@@ -73,7 +73,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
 
   @Override
   public void receive(Link from, Message message) {
-    boolean fromPeer = from.remote().role() == Role.PEER;
+    takeUpJobs(); boolean fromPeer = from.remote().role() == Role.PEER;
     if (message.hasRequest()) {
       new PendingRequest(departments, inTurn, from, message.getRequest()).handle();
     } else if (message.hasHello() && fromPeer) {
@@ -172,6 +172,14 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
         });
   }
 
+  /** A large job takes a while, in which the news of this leader can reach the peers. */
+  private void takeUpJobs() {
+    if (!jobsTakenUp) {
+      jobsTakenUp = true;
+      jobs.follow();
+    }
+  }
+
   private void greet(Link from, Hello hello) {
     try {
       sessionManager.hello(from, quarantine.screen(authorizer.screen(from, hello)));
@@ -182,7 +190,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
   }
 
   private void tick() {
-    if (!deposed) {
+    if (!deposed) { takeUpJobs();
       sessionManager.tick();
       store.tick();
       jobs.tick();

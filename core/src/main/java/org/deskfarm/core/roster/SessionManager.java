@@ -89,6 +89,7 @@ public final class SessionManager {
   private final Replica.Log log;
   private final Listener listener;
   private final Map<String, Session> present = new LinkedHashMap<>();
+  private final Set<Session> seatable = new LinkedHashSet<>();
   private final Map<Link, Session> byLink = new HashMap<>();
   private final Set<Session> unflushed = new LinkedHashSet<>();
   private final Lateness lateness = new Lateness(LATENESS_MARGIN, LONGEST_PATIENCE_MILLIS);
@@ -129,6 +130,11 @@ public final class SessionManager {
 
   public Collection<Session> present() {
     return Collections.unmodifiableCollection(present.values());
+  }
+
+  /** Those of the present that may hold a seat, which may be a few among thousands. */
+  public Collection<Session> seatable() {
+    return Collections.unmodifiableCollection(seatable);
   }
 
   public void bar(Predicate<String> peers) {
@@ -215,6 +221,9 @@ public final class SessionManager {
     var session = new Session(this, link, hello);
     present.put(name, session);
     byLink.put(link, session);
+    if (session.info().getMayHoldSeat()) {
+      seatable.add(session);
+    }
     boolean carriesOn = arrivals.calls(name);
     session.diskTrusted = hello.hasDiskAgreed() && carriesOn && isInHistory(hello.getDiskAgreed());
     arrivals.joined(present.size());
@@ -332,6 +341,7 @@ public final class SessionManager {
   public void close() {
     present.values().forEach(session -> dismiss(session.link, session.boot, session.number, ""));
     present.clear();
+    seatable.clear();
     unflushed.clear();
   }
 
@@ -481,6 +491,7 @@ public final class SessionManager {
     LOG.info("Peer {} has left: {}", session.name(), why);
     present.remove(session.name());
     byLink.remove(session.link, session);
+    seatable.remove(session);
     listener.left(session);
   }
 

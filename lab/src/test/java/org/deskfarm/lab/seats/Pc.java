@@ -26,6 +26,7 @@ final class Pc {
   VirtualLoop loop;
   VirtualNetwork.Port port;
   Tally tally;
+  Directory directory;
 
   /** Whether it has the release that the office began with. */
   boolean hasFirstRelease = true;
@@ -60,7 +61,7 @@ final class Pc {
     var own = new VirtualLoop(office.timeline);
     var network = office.network.attach(own, new Identity(Identity.Role.PEER, name()));
     var mount = disk.mount(own);
-    var directory = new Directory(own, network, mount.memory(), office.seeds);
+    directory = new Directory(own, network, mount.memory(), office.seeds);
     loop = own;
     port = network;
     seats =
@@ -74,14 +75,15 @@ final class Pc {
             directory);
     network.receiveWith(new Sceptic(directory), seats);
     network.listen(info.getContact());
-    directory.onLeader(_ -> greet(directory, network));
+    Directory known = directory;
+    known.onLeader(_ -> greet(known, network));
     seats.onHandover(
         heard -> {
           latestSwitch = heard;
           switchOnceInstalled(own, heard, mount::saveDirectory);
         });
     own.execute(seats::start);
-    own.execute(() -> beat(own, directory, network));
+    own.execute(() -> beat(own, known, network));
   }
 
   void crash() {
@@ -171,6 +173,7 @@ final class Pc {
   }
 
   private void beat(Loop own, Directory directory, Network network) {
+    directory.heirs.tick();
     directory.check();
     greet(directory, network);
     own.after(500, () -> beat(own, directory, network));

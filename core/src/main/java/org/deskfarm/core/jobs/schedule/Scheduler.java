@@ -69,7 +69,6 @@ public final class Scheduler {
     guests = new Guests(context, runs);
     memory = new JobMemory(jobs, context, changed);
     startedAt = context.now();
-    follow();
   }
 
   public @Nullable JobExecution run(long job) {

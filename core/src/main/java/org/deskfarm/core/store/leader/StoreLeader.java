@@ -225,8 +225,7 @@ public final class StoreLeader implements SessionManager.Listener {
     record Ranked(PeerInfo info, boolean small, boolean quiet, double absence) {}
     long now = loop.now();
     long needed = catalogue.footprint();
-    return sessionManager.present().stream()
-        .filter(session -> session.info().getMayHoldSeat())
+    return sessionManager.seatable().stream()
         .map(
             session ->
                 new Ranked(
