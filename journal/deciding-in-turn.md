@@ -24,6 +24,10 @@ Within a decision, nothing may go through `JobRecordBatcher.append`, which would
 Each decision waits for a commit: submits, retries, changes of priority, revocations, removals by pattern, names that aren't ASCII, and changes that weigh over 50 kB.
 Small puts and plain moves stay side by side, unless a job is waiting under `--after`. The time was not measured.
 
+Later, ten submits at once took 3.6 s to begin beside a large job. The commits were not the cause. Each decision also waited twice behind the loop's backlog of reports: to be taken, and to be proposed.
+Both now go first, as Raft's messages do, and ten began within 0.6 s of each other under 4,000 stand-ins. That run also had the optimising compiler, and so less of a backlog.
+Deciding several at once was not built, since each submit may depend on the last one's token, output or memory. Nor do clients' requests go first: a few busy clients would starve the reports.
+
 ## The check
 
 The simulator's model of jobs used to excuse any answer that had been right at some moment since the request. It now wants the one for the record's own place,
