@@ -24,3 +24,5 @@ Losses grow with the cube of that gap. In the other storm, three leaders went in
 | Runs shared 1,000 looks a tick with every chunk of every peer that joined, and a busy leader ticks once a second. 4,000 runs needed a copy, and its queue had 100 | | They have looks of their own |
 
 These went to the Fleet together. One machine can't time them apart, since 100 peers have no heirs and no backlog.
+
+[Later](successors.md), a leader became sure so much sooner that renewing early was removed.

@@ -104,18 +104,19 @@ It matches the real leader: 81% busy in the maps and 68% in the reduces, against
 | Share of the thread's samples, % | 1,000 real peers | 4,000 stand-ins | 10,000, after the changes below, with both compilers |
 |---|---|---|---|
 | Dealing, the survey and sending orders | 33 | 34 | 22 |
-| Results: hearing, logging and applying them | 14 | 22 | 17 |
+| Results: hearing, logging and applying them | 15 | 22 | 17 |
 | The store: parity and tags of the last job's output, and sweeps | 21 | 17 | 14 |
 | Reports, apart from their results | 6 | 6 | 14 |
 | The scheduler's reviews, the roster and the seats | 11 | 12 | 21 |
 
 **A wrong guess:** heartbeats and polls were under a tenth. Both jobs had the same 36,368 splits, and choosing a split, finding its holders and deriving its key cost the same however many share a map.
+That doesn't account for all of it. The bench's own run of 9,500 maps took the thread 10.5 s, as 36,000 had, but it was starved and lasted twice as long.
 The next largest part follows neither maps nor peers: it protects the job before.
 
 | Change | What it was |
 |---|---|
 | While a job runs, parity that must wait is planned once a tick. It was planned again whenever any peer finished a copy, each time with a look at 32 chunks' holders | 11% on real peers. With stand-ins, 2% before and 1.5% after |
-| While a job runs, the routine sweep of objects is five times slower than it was, and that of tags half as fast. The latter now slows from 20,000 objects on | 5% on real peers. With stand-ins 6% before, and 3% after |
+| While a job runs, the routine sweep of objects is five times slower than it was, and that of tags half as fast. The latter now slows from 20,000 objects on | 5% on real peers. With stand-ins 6% before, and 3.5% after |
 | The survey for better seats is made every 2 ms for each peer, and candidates have a list of their own | 1.5% on 1,000 real peers, and 3.5% with 10,000 stand-ins. Not measured again |
 | Peers take turns to write their directory's file | 2.9% of all real peers' CPU time. Not measured again |
 | [The optimising compiler](leaders-compiler.md) | Half of everything |
@@ -126,5 +127,5 @@ Decoding, encoding and TLS were on other threads already. They take two thirds a
 ### Open
 
 - At 10,000 the thread took 0.50 ms for each of 36,000 maps. A fifth of that is reviews that pass over every peer, ten times a second. Each waits for memory, so they need arrays, or to look only at what has changed.
-- Young collections stop the leader for a further 15 to 30% of its thread's time. Its nursery is an ordinary peer's 64 MB, and no other was tried.
+- Collections stop the leader for a further 15 to 30% of its thread's time. Its nursery is an ordinary peer's 64 MB, and no other was tried.
 - The leader parses its own records again, and seals the keepers' pieces, on the deciding thread: 3% together.

@@ -34,7 +34,7 @@ The second job took 28.6 s with the quick compiler, and 16.6 with both. Inlining
 The third row's build also has [the successor's changes](successors.md), and its second job is its successor's.
 
 **A successor gains little in its first job.** As a follower it has compiled only the applying of the log, which is a sixth of a leader's work. The rest starts in the interpreter, and then runs with counters until the optimiser gets to it.
-So a job that the leader's thread limits loses far more than the pause when its leader goes: it runs at half speed for the rest of its maps.
+So a job that the leader's thread limits loses more than the pause when its leader goes: it runs at about two thirds of its speed for the rest of its maps.
 
 ## Open
 

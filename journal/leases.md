@@ -72,17 +72,16 @@ Three clusters ran side by side on a quiet machine. The leader's figures are of 
 
 Excluding packages saves little, since their code still runs with the profiler's counters first. And a successor is slower while it compiles; here six seats and the stand-ins shared ten cores.
 So the default stays. `DESKFARM_PEER_COMPILERS=both` is for an office that keeps its seats to a few PCs.
-Not tried: giving one peer in sixteen both compilers and moving the seats to those, or a process of its own for a seat.
+Later, [one peer in sixteen was given both](leaders-compiler.md), and that switch went.
 
 ## Smaller findings
 
 - The heap's sweeper made a full collection of 0.3 to 0.5 s every 5 s on a busy leader, in a run with a larger nursery than an installed peer's. It now rests fifty times as long as its last pause. Not timed apart.
 - Small jobs that a busy leader held up for 5 s stopped counting as small, and would have ended the large job's leases. So a job's size now counts too.
-- Ten submits at once took 3.6 s to begin beside a large job, since each waits for the log to drain. That is open.
+- Ten submits at once took 3.6 s to begin beside a large job, since each waits for the log to drain. [That has been mended](deciding-in-turn.md#what-it-costs).
 - The simulator found that a leased map asked the leader for input that another PC held.
 
 ## Open
 
 - A successor should keep the depots and homes that the peers have. By arithmetic, a lease in so short a job is also well under 5 s for most of it.
-- A leader is sure of who has left only after 2 s and 1.5 ms for each peer, if anyone is missing. Peers that are not connected to the heir still take turns.
 - Leases now last [beside a second job](cheaper-dealing.md#a-second-large-job), and short reduces are [queued](short-tails.md).

@@ -30,4 +30,44 @@ So the guess fits: 2% on a saturated machine, against one in 29. It is not proof
 | Eleven or thirteen seats | An instant's loss falls from 9.9% to 7.8% or 6.2%, by arithmetic | The leader, which is the bottleneck, sends every record to two or four more PCs, and they hold the keys |
 | A quicker first commit and first move after an election | At most these 2% | Not tried. It belongs with a successor that starts warm |
 
-Nothing was changed. A real exodus takes ten minutes, not one second. The hundred exoduses on real processes are still to be played.
+Nothing was changed then. A real exodus takes ten minutes, not one second.
+
+## More voters, at no price
+
+**The price above was wrong for a large office.** From 600 peers on, eight standbys already have the log and the keys. They only don't vote. A voter is worth more than a standby: it counts at once, and a departure then takes one change of members to make up for, not two.
+
+`WavesBenchmark` plays the real seat code, saturated. These are the seeds, of 200, in which a client had no commit for 9 s. A team is the four PCs of a switch. Only the number of voters differs between the rows of one size.
+
+| The office; its voters | 30% crash at once | Within 1 s | Teams, within 1 s | Fall asleep within 3.5 s |
+|---|---|---|---|---|
+| 1,000; 9 | 15 | 4 | 4 | 4 |
+| **1,000; 15** | 8 | 0 | 2 | 3 |
+| 100; 9 | 15 | 3 | 2 | 1 |
+| **100; 11** | 14 | 0 | 2 | 1 |
+| 100; 13 | 12 | 0 | 1 | 0 |
+
+So 11 vote from 100 peers on, 13 from 400 and 15 from 600. That puts the log on one more PC at some sizes, and on no more at the others.
+
+We traced the 17 losses of the first two rows that were not instant. In each, most of the first voters left.
+
+| Losses | What happened |
+|---|---|
+| 7 | The leader fell asleep, and the seats waited 2 s for it. In five a successor was elected, and then waited 2.1 s more before it counted any seat as silent |
+| 6 | The leader crashed. The successor came 0.2 to 1.3 s later, and had made one change at most; in one case none was elected |
+| 4 | The leader lived through most of it, but five or more seats went within 0.8 s, faster than it could replace them |
+
+The second wait in the first row was an allowance for handshakes, though the election has just connected a successor to every voter that is awake. It is now 0.7 s. The table was made before that.
+
+## On real processes
+
+`bench/seats` crashes 30% of the local peers within a second: in turn single peers, and teams of five. The machine had two to six busy threads for each core. No job ran, and there was time for 73 of the hundred.
+
+| Peers; seats | Exoduses | With the leader among the leavers | Lost | Otherwise a new client had its answer after: median, worst |
+|---|---|---|---|---|
+| 100; 11 | 61 | 18 | **2** | 1.3 s, 4.2 s |
+| 40; 9 | 12 | 4 | 1 | 2.9 s, 5.0 s |
+
+Both losses on 100 peers took six of the eleven seats, with the leader. In one they went within 0.4 s. The script then mistook the answer of `status`, so we know it only by its wait of 12 s.
+In the other the leader and one more went first, and four followed 0.8 s later. The successor had removed one by then, and one more change would have saved it.
+On 40 peers, two teams took five of the nine within 0.25 s, the leader first.
+Nine seats were not run on 100 real peers, so the gain is the simulator's. A majority that goes at once is still lost, since a minority never decides.

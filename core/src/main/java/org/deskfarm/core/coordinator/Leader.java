@@ -45,7 +45,8 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
   private final QuarantineLeader quarantine;
   private final Departments departments;
   private final Map<RequestId, PendingRequest> inTurn = new HashMap<>();
-  private boolean jobsTakenUp; private boolean deposed;
+  private boolean jobsTakenUp;
+  private boolean deposed;
 
   Leader(
       Loop loop,
@@ -73,7 +74,8 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
 
   @Override
   public void receive(Link from, Message message) {
-    takeUpJobs(); boolean fromPeer = from.remote().role() == Role.PEER;
+    takeUpJobs();
+    boolean fromPeer = from.remote().role() == Role.PEER;
     if (message.hasRequest()) {
       new PendingRequest(departments, inTurn, from, message.getRequest()).handle();
     } else if (message.hasHello() && fromPeer) {
@@ -190,7 +192,8 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
   }
 
   private void tick() {
-    if (!deposed) { takeUpJobs();
+    if (!deposed) {
+      takeUpJobs();
       sessionManager.tick();
       store.tick();
       jobs.tick();
