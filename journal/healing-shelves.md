@@ -48,7 +48,7 @@ These are the Fleet in the full-size simulator, in eight storms, of which six we
 One of the Office's calm runs did, and a cold one 18 GB. No leader's log was kept, so this is by reading. Those were runs with slow stores or cold peers. A depot that two writers found slow counted as having gone,
 and so did a peer that missed its beats for a moment. Eleven such in 10 s made churn fast, and all of each one's runs, about 1 GB, were then copied, which slowed other depots.
 
-A complaint is now no departure, and a peer that answers again is taken off the count. If churn does seem fast, holders that still answer each other copy nothing.
+`RenewalTest` shows that chain with three slow peers in 120. A complaint is now no departure, and a peer that answers again is taken off the count. If churn does seem fast, holders that still answer each other copy nothing.
 
 ## Switches that went
 

@@ -212,6 +212,24 @@ class RenewalTest {
   }
 
   @Test
+  void holdersThatOthersFindSlowAreNoExodus() {
+    office.add(96);
+    office.run(4_000);
+    written(Purpose.MAP_OUTPUT, 3);
+    List<FakePeer> slow = List.of(holders.getFirst(), office.peers.get(100), office.peers.get(101));
+
+    for (int i = 0; i < 2 * slow.size(); i++) {
+      office.peers.get(110 + i).complainOf(slow.get(i / 2));
+    }
+    office.run(5_000);
+
+    assertThat(office.term.sessionManager.present())
+        .filteredOn(session -> session.quiet(office.loop.now()))
+        .hasSameSizeAs(slow);
+    assertThat(office.acquires()).isEmpty();
+  }
+
+  @Test
   void inAStormRenewalHasHalfOfEachLink() {
     office.leader().shuffling(true);
     for (int i = 0; i < 200; i++) {
