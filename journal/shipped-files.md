@@ -39,3 +39,5 @@ A PC keeps the sealed chunks outside the catalogue, for a week and up to 5 GB. R
 Copies of stored files are left out, since a purge must reach every disk.
 
 Each worker still unpacks the archive for itself. Keeping the unpacked files would need a folder that one job writes and later jobs trust, which confinement rules out.
+
+One run on 12 peers logged a chunk that came from a neighbour. No test yet covers the tree, the use of kept chunks by a later job, or a kept chunk that is damaged.

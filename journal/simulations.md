@@ -71,6 +71,11 @@ Items are now pickled one by one. A large object in many items would have been s
 
 ## Figures
 
-`bench/simulations`, with four peers of one slot on four cores of a busy machine: 600 items took 17.0 s, and 12.8 in local processes.
+`bench/simulations`, with four peers of one slot on four cores that other work shared. Each is a single run, and the load changed within it, so a run on a quiet machine is still due.
+
+| Items | Local processes | `farm.map` | Ratio |
+|---|---|---|---|
+| 600 | 12.8 s | 17.0 s | 1.32 |
+| 5,000 | 103.5 s | 103.4 s | 1.00 |
 
 There, at a load of 140, 20,000 empty items took 7 s. The cookbook's quarter-end run took 30 s with its 157 MB environment, and its GLM 61 s with the making of its table.
