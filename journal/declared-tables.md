@@ -14,7 +14,7 @@
 - **Every change is one `SELECT`** of the row that dies and the row that is born, so it has the planner's safeguards. DuckDB gives no syntax tree for `MERGE`, so we split the clauses ourselves.
 - **One writer at a time,** by the reservation that an output has anyway. The commit is a job's ordinary record. Conflict rules, as in Delta, would need a test each.
 - **A row's number is its part and its line,** and isn't stored. It is only good for one version, which is all that one writer needs.
-- **The head lists its files, and no name is used twice.** So recovery from tags needs no code of its own: the newest head wins.
+- **The head lists its files, and no name is used twice.** So a recovery may put any versions side by side: the newest head wins.
 - **Each statement that kills rows rewrites all the vectors.** That is about 0.2% of a table with 5% dead. Rewriting only the touched ones is the next step for large tables with small changes.
 - **The hash is MD5's,** since DuckDB's own may change between releases.
 - **`sync` stages files and then inserts them,** so its checks for bad files hold unchanged. It writes a load twice.
@@ -38,3 +38,7 @@ A patch made the history a table: 12 chunks to a part, and an 80 kB vector for e
 | Leader: cores, MB sent, MB of heap | 0.72, 334, 91 | 0.76, 834, 161 |
 
 So vectors get ordinary copies and parity. The leader's traffic is what to watch at full size, which wasn't played.
+
+## What went wrong
+
+Recovery names the newest commit first, and nothing can be named inside a table, so earlier commits' parts went to `/recovered-2`. Only the test that destroys every catalogue showed it.

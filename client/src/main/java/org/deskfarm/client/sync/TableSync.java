@@ -107,12 +107,12 @@ public final class TableSync {
         if (!step.getValue().faults.isEmpty()) {
           tally.heldBack += due.size();
         } else if (!due.isEmpty() || !step.getValue().touched.isEmpty()) {
-          files += due.size() + step.getValue().touched.size();
+          files += (long) due.size() + step.getValue().touched.size();
           bytes += due.stream().mapToLong(SourceFile::size).sum();
           if (!batch.isEmpty() && (files > MOST_FILES || bytes > MOST_BYTES)) {
             load(plan, batch, ledger.head().getDefinition(), progress);
             batch.clear();
-            files = due.size() + step.getValue().touched.size();
+            files = (long) due.size() + step.getValue().touched.size();
             bytes = due.stream().mapToLong(SourceFile::size).sum();
           }
           batch.add(step.getKey());
