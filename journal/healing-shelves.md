@@ -36,6 +36,15 @@ These are the Fleet in the full-size simulator, in eight storms, of which six we
 
 
 
+The finished code was then played in 15 storms, with healing and without. By then the scheduler had changed, and a calm job took 23.7 s.
+
+| | Seconds: median, worst | Maps run again: mean, worst | The leader's thread, % | It sent, MB |
+|---|---|---|---|---|
+| The leader renews | 39.6, 44.9 | 82, 389 | 54 | 17 |
+| Holders heal | 39.1, 45.0 | 27, 102 | 45 | 32 |
+
+So at worst 1.1% of the maps run again, where the target is 3. **The target for the time is missed:** a storm takes 1.65 times calm. The model charges nothing for the holders' handshakes and pings.
+
 - **A wrong guess:** that the leader's slowness was what lost runs. Taking it out of the way gained nothing, and the first design was worse. A successor with a queue of seconds counted as a holder,
   so last copies didn't know that they were, and the leader copied a third of them a second time.
 - **Renewing only last copies** saves most of the bytes and no time, and 3.3% of the maps ran again.
