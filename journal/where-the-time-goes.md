@@ -140,3 +140,8 @@ The profiles cover the pauses between jobs too, which is when parity is made. Th
 
 **A wrong guess:** that the feed filled the leader. Here it is 1%, and 4% in the storm. **And one about the kernel:** besides the tunnels, a tenth of all busy time goes on finding and zeroing fresh pages.
 The storm had no change of leader, and was still four times calm, with two fifths of the cores idle.
+
+## The Fleet, with a warm successor and no feed
+
+**The question, written before the run:** what have the cheaper rows and bytes, the successor and the shelves gained beside 0.5.0 and a tuned Spark, calm and in faults?
+Real storms have always been slower than the model's, and the network's cost shows only between machines.
