@@ -70,6 +70,9 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 ## The coordinator
 
 - [Leases](leases.md), and what a map costs the leader
+- [The optimising compiler, for whoever leads](leaders-compiler.md)
+- [What a successor needs before it can deal](successors.md)
+- [Dealing a job of millions of chunks](cheaper-dealing.md)
 - [How often an exodus takes the seats](seats-in-an-exodus.md)
 - [A name on three PCs](three-pcs.md) before it is acknowledged
 - [When history is a tree](branches.md): restores, clones and recovery, and [the rules of recovery](recovery-rules.md)
@@ -124,7 +127,12 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 
 - [Writers choose their own holders](shelves.md)
 - [What a map costs its peers](peer-costs.md)
-- [Four tries at shorter tails](short-tails.md), none of them kept
+- [Serving pieces in batches](serving-pieces.md)
+- [Keeping full disks useful](full-disks.md)
+- [Depots list their runs, in place of the leader's feed](depots-list-runs.md)
+- [Holders replace each other in a storm](healing-shelves.md)
+- [Short tails](short-tails.md): homes by measured pace, and when reduces start
+- [Rebuilding from the first blocks that arrive](rebuild-race.md)
 - [The shuffle's layout](shuffle-layout.md), whole or striped, and what syncing it costs
 - [Kept state](kept-state.md): mapping only the new claims
 - [The next night](next-night.md): its roofline, and what closed the gap
@@ -167,6 +175,9 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 ## The engine
 
 - [A worker's fixed and cold costs](task-overheads.md)
+- [Who sorts](who-sorts.md): a shuffle whose maps only deal was built, and lost
+- [Simulations as jobs that last](simulations.md)
+- [Vendors' programs](vendors-programs.md): caps on tasks, and kept files
 - [Storing CSV by column](tables.md)
 - [Decimals, blanks and dates by column](spellings-by-column.md)
 - [Reading files as they were meant](reading-files.md): headers, quotes and encodings
@@ -190,6 +201,9 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 
 ## SQL
 
+- [Declared tables](declared-tables.md)
+- [Small queries are no jobs](direct-queries.md)
+- [Drivers connect as to PostgreSQL](postgres-protocol.md)
 - [A query that doesn't fit starts again](sql-stepwise.md)
 - [Range joins, sorts, a window's busy key and long lists](sql-cliffs.md)
 - [SQL's front end: whose plan, and how much of the optimiser](sql-front-end.md)
