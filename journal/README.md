@@ -25,6 +25,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 ## A right answer
 
 - [No doubted output counts](doubts.md)
+- [Bare folders in a sync](bare-folders.md)
 - [Inference gives a plan, and readers obey it](reading-plans.md)
 - [When a column of text is in doubt](text-against-numbers.md)
 - [Columns in folders' names](folder-columns.md)
