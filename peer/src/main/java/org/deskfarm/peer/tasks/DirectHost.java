@@ -154,7 +154,8 @@ public final class DirectHost implements TransferServer.QueryHost {
       throws IOException, InterruptedException {
     List<Chunk> stored = storedInput(request, task);
     if (stored.stream().map(Chunk::getObject).distinct().mapToLong(ObjectRef::getSize).sum()
-        > MOST_INPUT_BYTES) {
+            > MOST_INPUT_BYTES
+        || stored.stream().anyMatch(chunk -> chunk.getOnlySection() < 0)) {
       return only(Outcome.NEEDS_JOB);
     }
     tools.workers().warm(task);
