@@ -15,7 +15,14 @@ The machine was busy, so compare only neighbours.
 | The same, under more load | 9.8, 10.9, 9.8, 9.9 | 9.8, 10.3, 9.1, 8.7 |
 | Lengths in lists ahead of their pieces; one note of use for a request | 9.4, 8.7, 8.2, 9.6 | 8.8, 8.1, 8.1, 8.3 |
 
-So a piece costs a third of what it did, which by arithmetic is 1.9 s less for each GB on 4,000 peers. **A request still costs about 0.3 ms,** and with two pieces in each nothing was gained.
+On a quiet machine, `d481870a` and `35cdbd89` took turns three times, in both directions. These are both ends' µs together.
+
+| Pieces | Before | After |
+|---|---|---|
+| 1.6 kB, 100 in a request | 41, 35, 36, 33, 32, 34 | 11.0, 10.4, 9.1, 8.6, 11.3, 11.3 |
+| 6.5 kB, 40 in a request | 48, 61, 55, 51, 43, 52 | 32, 30, 18, 17, 29, 27 |
+
+By arithmetic that is 1.7 CPU s less for each GB on 4,000 peers, and 0.4 on 1,000. **A request still costs about 0.3 ms,** and with two pieces in each nothing was gained.
 So homes ask [in rounds](shelves.md) that bring many.
 
 Mapping the runs into memory would save the read, which is 40% of what the depot's thread has left. But a bad sector would then fault in the middle of a copy, and a hung disk would hold up the collector.
