@@ -63,6 +63,33 @@ Each line is by itself, against the build before it.
 
 Slices first made a word count a tenth slower, since a combiner's whole table was dealt at once, in no order. It is now dealt a batch at a time, and a small table gets few slices.
 
+## On real peers
+
+All the changes together, but for reading a piece in one call, which both builds had. They ran in turn, three times each, on a 32-core EPYC machine that ran only these jobs, all at once on separate cores.
+The risk job had 4 GB and 8 peers; the script 0.1 GB, and the others 0.2 GB, on 4 peers. Each figure is of one cluster's jobs after its first.
+
+| | Before | After |
+|---|---|---|
+| Risk job, workers' CPU s | 16.7, 16.9, 15.4 | 15.8, 15.8, 15.4 |
+| The same, first job | 34.8, 34.3, 30.8 | 31.6, 34.0, 33.0 |
+| With 184 maps and 400 reducers | 19.7, 20.1, 17.8 | 18.2, 19.2, 17.1 |
+| Word count in Python, s | 13.3, 13.0, 13.6 | 11.5, 11.8, 11.9 |
+| *`bench/ordinary`, all CPU s* | | |
+| Index | 16.3, 16.5, 15.4 | 14.7, 14.4, 14.3 |
+| Words | 12.7, 12.4, 11.7 | 11.8, 11.5, 11.1 |
+| Ranks | 45.5, 47.6, 46.1 | 43.5, 45.9, 41.3 |
+| Means | 16.4, 17.2, 16.7 | 15.8, 16.3, 15.6 |
+| Sort | 5.7, 6.1, 5.8 | 5.8, 5.4, 5.6 |
+| Join | 7.9, 7.6, 6.8 | 7.7, 7.6, 7.4 |
+| Statistics | 4.0, 3.8, 3.8 | 4.0, 4.1, 3.7 |
+| Sessions | 2.8, 2.6, 2.1 | 2.8, 2.4, 2.1 |
+| Grep | 3.6, 3.6, 3.2 | 3.0, 3.5, 3.2 |
+
+**The aim was half of the workers' time, and it is missed.** The risk job gained 5 to 8%, which is within the spread of the runs. Its shuffle grew by under 0.1%.
+
+What stands in the way is that nothing stands out. In a map to 400 ranges, the cipher has 7% and writing the run 5%, and no loop has over 4%. The two compilers still take a sixth of a real worker's third to fifth jobs.
+The prototype, with its codes chosen by hand, needs 0.4 to 0.5 of our former time on the same machine. So the aim left a general engine almost no room.
+
 ## What didn't pay
 
 | Tried | Result |
