@@ -23,13 +23,15 @@ final class TableFaultsIT {
   private static final int ACCOUNTS = 20_000;
 
   /** Its receipt is a row of the same table, with no money and the number of the transfer. */
-  private static final String TRANSFER =
-      """
-      MERGE INTO '/bank' a
-      USING (VALUES (%d, -%3$d), (%2$d, %3$d), (-%4$d, 0)) moved(id, amount) ON a.id = moved.id AND a.id >= 0
-      WHEN MATCHED THEN UPDATE SET balance = balance + amount
-      WHEN NOT MATCHED THEN INSERT VALUES (id, 0)\
-      """;
+  private static String transfer(int from, int to, int amount, int number) {
+    return """
+    MERGE INTO '/bank' a
+    USING (VALUES (%d, -%3$d), (%2$d, %3$d), (-%4$d, 0)) moved(id, amount) ON a.id = moved.id AND a.id >= 0
+    WHEN MATCHED THEN UPDATE SET balance = balance + amount
+    WHEN NOT MATCHED THEN INSERT VALUES (id, 0)\
+    """
+        .formatted(from, to, amount, number);
+  }
 
   private static final String TOTAL =
       "SELECT sum(balance) AS total, count(*) FILTER (id >= 0) AS accounts FROM '/bank'";
@@ -58,7 +60,7 @@ final class TableFaultsIT {
                   // Few accounts, so that a lost update would show.
                   int from = random.nextInt(5);
                   String statement =
-                      TRANSFER.formatted(
+                      transfer(
                           from,
                           from + 1 + random.nextInt(5),
                           random.nextInt(50),
