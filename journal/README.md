@@ -131,7 +131,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [Serving pieces in batches](serving-pieces.md)
 - [Keeping full disks useful](full-disks.md)
 - [Depots list their runs, in place of the leader's feed](depots-list-runs.md)
-- [Holders replace each other in a storm](healing-shelves.md)
+- [Holders that replace each other in a storm](healing-shelves.md): it won in the model, and stalled a real job
 - [Short tails](short-tails.md): homes by measured pace, and when reduces start
 - [Rebuilding from the first blocks that arrive](rebuild-race.md)
 - [The shuffle's layout](shuffle-layout.md), whole or striped, and what syncing it costs

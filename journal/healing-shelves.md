@@ -1,5 +1,7 @@
 # Holders heal their runs themselves
 
+**This was taken out again, since [it stalled a real storm](#on-real-peers).** The code is in ee54ae06 and b441407c. The changes to the gauge of churn stay.
+
 ## The problem
 
 In a storm on 1,000 real peers 799 finished maps ran again, and the job took 110 s against 28 calm. The leader's thread was running or waiting for a core 94% of the time, and a quarter of its work was repair.
@@ -52,12 +54,29 @@ So at worst 1.1% of the maps run again, where the target is 3. **The target for 
 - **The storms are hardly shorter.** Those in which no map runs again take as long as the others. The cores are full until the maps end, with input to fetch and rebuild. Then the last rebuilds take 3 to 6 s with the cores idle,
   and the reduces 9 to 12 where calm ones take 7. The model's leader is also much less busy than the real one, and its storms take less than half as long, so it may understate the gain.
 
+## On real peers
+
+Storm 2 ran once for each build, on the same 1,000 peers.
+
+| | Seconds | Repair, GB | New connections | Peers' CPU s/GB | Maps run again | Changes of leader |
+|---|---|---|---|---|---|---|
+| 0.5.0, whose slower calm job gave it a slower storm | 101.6 | 64 | 48,000 | 25 | 120 | 2 |
+| Holders heal (35cdbd89) | **Cut off at 200** | 281 | 267,000 | 84 | 766 | 4 |
+| They don't (bff2d133, with healing switched off) | 100.1 | 91 | 52,000 | 28 | 685 | 2 |
+
+The last build also has [racing rebuilds](rebuild-race.md), and one run of each proves little. But the connections and the bytes are healing's own marks, and a stall is the worst result.
+
+The cause is by reading. Any peer may be a successor, and each then connects to every other holder and pings it. A handshake on a full machine takes longer than the silence that counts as a departure,
+so each repair makes false alarms, and those make more repairs. Only a share of the port limited that, and here the cores were the limit. The model charges nothing for handshakes or pings, so it could not show this.
+
+Before another try, the model must charge for them and repeat this stall, and healing needs a budget that falls as a peer's own timers run late.
+
 ## A calm job that repaired 31 GB
 
 One of the Office's calm runs did, and a cold one 18 GB. No leader's log was kept, so this is by reading. Those were runs with slow stores or cold peers. A depot that two writers found slow counted as having gone,
 and so did a peer that missed its beats for a moment. Eleven such in 10 s made churn fast, and all of each one's runs, about 1 GB, were then copied, which slowed other depots.
 
-`RenewalTest` shows that chain with three slow peers in 120. A complaint is now no departure, and a peer that answers again is taken off the count. If churn does seem fast, holders that still answer each other copy nothing.
+`RenewalTest` shows that chain with three slow peers in 120. A complaint is now no departure, and a peer that answers again is taken off the count.
 
 ## Switches that went
 

@@ -90,4 +90,4 @@ It gains where cores are short, and uses only what the trunk has to spare, so it
 
 ## What came next
 
-[Depots list their runs](depots-list-runs.md), so readers need no feed, and [holders heal them](healing-shelves.md). Output parts of reduces still ask the leader where to go, since they must suit floors and habits.
+[Depots list their runs](depots-list-runs.md), so readers need no feed. [Holders that heal them](healing-shelves.md) were built, and taken out. Output parts of reduces still ask the leader where to go, since they must suit floors and habits.

@@ -23,8 +23,6 @@ final class Seatless {
       // The list of revocations is signed, and the rest only asks or speaks of the sender.
       case REQUEST, HELLO, REPORT, WHO_LEADS, REVOCATIONS -> Optional.of(message);
 
-      // Any peer may have another take a copy.
-      case PING, GUARD -> Optional.of(message);
       case SEATING -> Optional.of(addressesIn(message.getSeating()));
       case RECOVERY ->
           asKeeper(message.getRecovery())

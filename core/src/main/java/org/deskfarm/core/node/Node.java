@@ -34,7 +34,6 @@ public final class Node implements Network.Receiver {
 
   private final Seats seats;
   private final SessionClient sessionClient;
-  private final ShelfGuard shelfGuard;
   private final List<Network.Receiver> receivers;
 
   public Node(PeerInfo self, Directory directory, Caller caller, Ports ports) {
@@ -61,8 +60,7 @@ public final class Node implements Network.Receiver {
     sessionClient =
         new SessionClient(loop, ports.network, directory, self, ports.storage, ports.work);
 
-    shelfGuard = new ShelfGuard(loop, ports.network, self.getContact().getName(), ports.storage);
-    receivers = List.of(shelfGuard, directory, seats, caller, sessionClient);
+    receivers = List.of(directory, seats, caller, sessionClient);
   }
 
   public void start() {
@@ -118,7 +116,6 @@ public final class Node implements Network.Receiver {
 
   public void tell(StoreEvent event) {
     sessionClient.tell(event);
-    shelfGuard.noted(event);
   }
 
   /** Gives notice and hands over any seat, then runs {@code done}. Nothing depends on it. */

@@ -140,7 +140,7 @@ public final class TaskSlots {
         work.keep(order.getKeep());
       }
       case FORGET -> forget(order.getForget());
-      case GUARD, KIND_NOT_SET -> {}
+      case KIND_NOT_SET -> {}
     }
   }
 

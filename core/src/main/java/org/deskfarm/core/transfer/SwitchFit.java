@@ -4,8 +4,8 @@ import java.util.List;
 import org.deskfarm.format.wire.Depot;
 
 /**
- * How well a peer's switch suits a run's next copy, the best first. Writers, holders that heal and
- * the leader all go by this.
+ * How well a peer's switch suits a run's next copy, the best first. Writers and the leader both go
+ * by this.
  */
 public enum SwitchFit {
   RIGHT,

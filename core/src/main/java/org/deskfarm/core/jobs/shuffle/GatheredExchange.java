@@ -45,7 +45,6 @@ final class GatheredExchange implements RunExchange {
   private final LostOutputs losses;
   private final LiveCopies liveCopies;
   private final StalledFetchDetector stalledFetches;
-  private final GuardOrders guards;
   private final BaseReach base;
   private final List<BandListing> listings = new ArrayList<>();
   private long rolesReviewedAt;
@@ -64,7 +63,6 @@ final class GatheredExchange implements RunExchange {
     losses =
         new LostOutputs(job, context.store, peer -> context.sessionManager.session(peer) != null);
     liveCopies = new LiveCopies(context.loop, job, context.store);
-    guards = new GuardOrders(job, context, depots, liveCopies.wanted);
     stalledFetches = new StalledFetchDetector(job, context, this::doWithout, this::shun);
     base = new BaseReach(job, context, losses);
     openListings();
@@ -85,7 +83,6 @@ final class GatheredExchange implements RunExchange {
   @Override
   public void close() {
     liveCopies.close();
-    guards.close();
     depots.close();
   }
 
@@ -94,7 +91,6 @@ final class GatheredExchange implements RunExchange {
     changed(winner.getTask());
     listings.forEach(listing -> listing.entered(winner));
     liveCopies.entered(winner);
-    guards.entered(winner);
   }
 
   @Override
@@ -151,7 +147,6 @@ final class GatheredExchange implements RunExchange {
   @Override
   public void publish() {
     listings.forEach(BandListing::tick);
-    guards.tick();
     if (context.now() - rolesReviewedAt >= ROLES_MILLIS) {
       rolesReviewedAt = context.now();
       reviewRoles();
@@ -198,7 +193,6 @@ final class GatheredExchange implements RunExchange {
   @Override
   public void holderLeft(Session peer) {
     depots.left(peer);
-    guards.left(peer);
     losses.peerLeft(peer, context.now());
   }
 

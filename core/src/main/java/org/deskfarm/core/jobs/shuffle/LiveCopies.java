@@ -23,7 +23,7 @@ final class LiveCopies {
   private final Loop loop;
   private final LoggedJob job;
   private final ObjectLocations store;
-  final int wanted;
+  private final int wanted;
   private boolean closed;
 
   LiveCopies(Loop loop, LoggedJob job, ObjectLocations store) {

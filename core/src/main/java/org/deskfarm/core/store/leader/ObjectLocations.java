@@ -103,15 +103,6 @@ public interface ObjectLocations {
   /** Has its holders try their copies with the key of its file or job, unless that is empty. */
   void doubt(long object, ByteString key);
 
-  /** Whether peers are going so fast that the holders of runs should replace each other. */
-  boolean holdersHealRuns();
-
-  /** This run's holders have been told to, so repair rescues only its last copy. */
-  void leaveToHolders(long run);
-
-  /** The share of its link that a peer may use for that. */
-  long healingBytesPerSecond(Session peer);
-
   /** The part of the peers that has gone in each of the last few seconds. */
   double departureRate();
 

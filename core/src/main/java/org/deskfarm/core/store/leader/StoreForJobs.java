@@ -157,21 +157,6 @@ final class StoreForJobs implements ObjectLocations {
   }
 
   @Override
-  public boolean holdersHealRuns() {
-    return replicaReports.repairer.monitor.holdersHealRuns();
-  }
-
-  @Override
-  public void leaveToHolders(long run) {
-    demands.leaveToHolders(run);
-  }
-
-  @Override
-  public long healingBytesPerSecond(Session peer) {
-    return replicaReports.repairer.healingBytesPerSecond(peer.info());
-  }
-
-  @Override
   public List<Contact> advise(Place wish, Session writer) {
     return placer.advise(wish.toBuilder().addHolders(writer.name()).build(), writer.floor());
   }

@@ -41,7 +41,6 @@ public final class Demands {
   private final TrashedData trashed;
   private final LongSet read = new LongOpenHashSet();
   private final Long2IntMap liveCopies = new Long2IntOpenHashMap();
-  private final LongSet guarded = new LongOpenHashSet();
   private final LongSet unloggedReads = new LongLinkedOpenHashSet();
 
   private @Nullable NewestData survey;
@@ -181,21 +180,9 @@ public final class Demands {
   public void keepLive(long id, int copies) {
     if (copies == 0) {
       liveCopies.remove(id);
-      guarded.remove(id);
     } else {
       liveCopies.put(id, copies);
     }
-  }
-
-  /** The holders of this live run have been told to replace each other. */
-  public void leaveToHolders(long id) {
-    if (liveCopies.containsKey(id)) {
-      guarded.add(id);
-    }
-  }
-
-  public boolean isLeftToHolders(long id) {
-    return guarded.contains(id);
   }
 
   public int liveCopies(long id) {

@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,7 +37,6 @@ public final class DepotBooking {
 
   private static final int PAIRS_PER_WRITER = 4;
   private static final int SPARES = 4;
-  private static final int STRIDE = 37;
 
   /** Every writer gets a new list when the pairs change, so they grow in steps of at least this. */
   private static final double LEAST_GROWTH = 1.25;
@@ -240,48 +238,6 @@ public final class DepotBooking {
     return members.reconciled(depots.subList(first, Math.min(first + 2, depots.size()))).stream()
         .map(depot -> depot.session)
         .toList();
-  }
-
-  /** Up to so many of a floor's depots, and as many of its other peers, at random. */
-  public List<Depot> successors(String floorName, int most) {
-    Floor floor = floors.computeIfAbsent(floorName, Floor::new);
-    review(floor);
-    List<Entry> chosen = new ArrayList<>();
-    addSome(floor.entries, entry -> entry, most, chosen);
-    addSome(
-        members.everyOn(floorName),
-        peer ->
-            Optional.of(peer)
-                .filter(
-                    each ->
-                        isFit(each)
-                            && !each.onLeadersMachine
-                            && !floor.places.containsKey(each.name()))
-                .map(each -> entry(each, 0)),
-        most,
-        chosen);
-    return chosen.stream().map(DepotBooking::describe).toList();
-  }
-
-  private <T> void addSome(
-      List<T> all, Function<T, Optional<Entry>> asEntry, int most, List<Entry> chosen) {
-    int enough = chosen.size() + most;
-    int first = loop.random().nextInt(Math.max(1, all.size()));
-    // A prime stride passes them all, and mixes the peers of many machines.
-    int stride = all.size() % STRIDE == 0 ? 1 : STRIDE;
-    for (int i = 0; i < all.size() && chosen.size() < enough; i++) {
-      asEntry
-          .apply(all.get((first + i * stride) % all.size()))
-          .filter(entry -> !entry.isShort)
-          .ifPresent(chosen::add);
-    }
-  }
-
-  /** Of a peer whose copies count. */
-  public Depot describe(Session holder) {
-    Member member = requireNonNull(members.named(holder.name()));
-    Pair pair = pairOf(member.contact());
-    return describe(entry(member, pair == null ? 0 : 1 + pair.number));
   }
 
   public void left(Session writer) {

@@ -131,10 +131,6 @@ public final class RedundancyMonitor {
     suspectWork(peer);
   }
 
-  public boolean holdersHealRuns() {
-    return churn.fast();
-  }
-
   /** See {@link ChurnGauge#severity}. */
   public double severityOfChurn() {
     return churn.severity();
@@ -283,12 +279,8 @@ public final class RedundancyMonitor {
     ObjectPurpose kind = table.kind(id);
     int live = demands.liveCopies(id);
     // In an exodus, the last holder of a task's output may go within the grace of the one before.
-    // But holders that heal a run themselves are given that grace to do so.
-    boolean healed = live > 0 && holdersHealRuns() && demands.isLeftToHolders(id);
     Predicate<PeerRecord> counts =
-        !healed && (kind == ObjectPurpose.MAP_OUTPUT || live > 0)
-            ? members::answers
-            : members::around;
+        kind == ObjectPurpose.MAP_OUTPUT || live > 0 ? members::answers : members::around;
     int present = 0;
     for (PeerRecord holder : holders) {
       present += counts.test(holder) ? 1 : 0;
@@ -357,7 +349,7 @@ public final class RedundancyMonitor {
             || live > COPIES
             || churn.fast()
             || (churn.latelyFast() && Placer.isLargeRun(table, id));
-    if (need == null && present > 0 && present < live && renewed && !healed) {
+    if (need == null && present > 0 && present < live && renewed) {
       return Need.RENEWAL;
     }
     if (need == Need.EXTRA_COPY && members.confinedToASite(holders)) {

@@ -27,8 +27,6 @@ import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.format.topology.LinkGauge;
-import org.deskfarm.format.topology.Tier;
-import org.deskfarm.format.wire.PeerInfo;
 
 /** Works through the repair queue: orders copies, rebuilds and parity, and trims the surplus. */
 public final class Repairer {
@@ -178,11 +176,6 @@ public final class Repairer {
   public void foundAbsent(PeerRecord peer) {
     monitor.foundAbsent(peer, loop.now());
     monitor.suspect(peer);
-  }
-
-  public long healingBytesPerSecond(PeerInfo peer) {
-    return (long)
-        (RepairShares.IDLE_SHARE * zones.topology().bitsPerSecond(Tier.MACHINE, peer) / Byte.SIZE);
   }
 
   public int backlog() {

@@ -197,21 +197,6 @@ class RenewalTest {
   }
 
   @Test
-  void aRunThatIsLeftToItsHoldersIsCopiedOnlyOnceItHasStayedALastCopy() {
-    long run = written(Purpose.MAP_OUTPUT, 3);
-    office.leader().leaveToHolders(run);
-
-    holders.get(0).leave();
-    office.run(3_000);
-    holders.get(1).leave();
-    office.run(500);
-    assertThat(office.acquires()).isEmpty();
-
-    office.run(1_500);
-    assertThat(office.acquires()).hasSize(1);
-  }
-
-  @Test
   void holdersThatOthersFindSlowAreNoExodus() {
     office.add(96);
     office.run(4_000);
