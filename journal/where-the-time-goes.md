@@ -145,3 +145,48 @@ The storm had no change of leader, and was still four times calm, with two fifth
 
 **The question, written before the run:** what have the cheaper rows and bytes, the successor and the shelves gained beside 0.5.0 and a tuned Spark, calm and in faults?
 Real storms have always been slower than the model's, and the network's cost shows only between machines.
+
+Spark, 0.5.0 and two drafts ran one after another on the same 100 machines. Plain TCP cost 7.0 CPU s/GB, so **the limit was 3.7 s.** Every job that committed had the right answer, and no peer halted.
+
+- **A** is 35cdbd89: an optimised leader, logged depots and homes, lists in place of the feed, pieces in batches, the quicker sort, and [holders that heal](healing-shelves.md).
+- **B** is bff2d133 with healing switched off. It adds racing rebuilds and reduces that store without asking, and started from A's disks.
+
+| Seconds, every run | 0.5.0 | A | B | Spark on Parquet |
+|---|---|---|---|---|
+| Cold | 40.0 | 46.6 | 47.8 | 62.4 |
+| The second job | 27.9 | 27.1 | 27.1 | 71.5 |
+| **Calm** | **27.2, 31.9, 29.0** | **24.8, 23.1, 22.6** | | **66.9** |
+| The leader is killed | 32.8 | 28.8 | | |
+| The leader is frozen, after the crash below had restarted 300 peers | | | 46.6 | |
+| Storm 2 | 101.6 | **Cut off at 200** | 100.1 | |
+| 30% crash, right after the storm had restarted most peers | | | 44.8 | |
+
+**The calm gain is 1.26 times,** where the target is 2. **A cold job is a sixth slower than 0.5.0's,** which is not traced: its peers took 13.3 CPU s/GB against 11.2, and it made 13,000 connections against 7,000.
+Storms have not gained, and 7.5% of B's maps ran again, against 1.3% of 0.5.0's. Each build's storm is scaled to its own calm time, so the drafts' peers left about a fifth faster.
+
+A is 2.9 times as fast as Spark, which read the six parsed columns from Parquet, with a zstd shuffle into 400 partitions. With lz4, 200 partitions, 5 GB executors and no speculation, its first job took 97.8 s, and we stopped there.
+That is two settings and no profile, and no quicker than it once was on CSV, so Spark has not had its due yet.
+
+| The last calm job of each | 0.5.0 | A |
+|---|---|---|
+| Seconds; over the limit | 29.0; 7.9 | 22.6; 6.2 |
+| Maps: half of the PCs, 90%, the last | The last at 20.7 | 13.6, 14.2, 14.4 |
+| Reduces, likewise | Committed at 27.8 | 18.1, 19.5, 20.4 |
+| Cores in the maps, %: workers, peers, kernel, stolen, idle | 22, 25, 20, 13, 20 | 23, 30, 25, 16, 6 |
+| In the reduces | 16, 9, 11, 10, 54 | 37, 14, 16, 10, 22 |
+| Slots in the maps, %: computing, sending, disk, waiting | Not measured | 22, 21, 0, 57 |
+| Of that waiting: for the leader, a core, other tasks | | 0, 51, 4 |
+| Slots in the reduces | | 38, 16, 0, 46 |
+| Of that waiting | | 1, 20, 24 |
+| Why the last three were last | | Slower PCs, and one with more work |
+| The leader's thread in the maps, %: running, queued | 43, 24 | 26, 15 |
+| Its ms for each map | 0.98 | 0.42 |
+| CPU s/GB: workers, peers, whole machines | 5.6, 6.0, 16.7 | 5.2, 5.2, 15.1 |
+
+### What stands in the way
+
+1. **The cores' work: 15.1 s by itself.** No slot waits for the leader in a calm job now, and the cores are 6% idle in the maps. Workers and peers each got only a tenth cheaper, with flat profiles.
+   Two times needs a third less work. The large cut that is left is a third of the traffic: gathered pieces as a run's third copy.
+2. **Reduces take 6 s with a fifth of the cores idle, and the client ends 1.8 s after the commit.**
+3. **A killed leader still costs 6 s, and a frozen one about 20,** which is not traced. After the kill, slots waited for it during a third of the maps' time, and its successor's thread waited for a core for 42% of it.
+4. **Storms wait, with 30 to 47% of the cores idle.** B's maps were done at 53 s, and lost runs were made again until 94. The leader's thread was running or queued throughout, and repair copied 91 GB. The model gives 40 s for such a storm, so it can't guide this yet.
