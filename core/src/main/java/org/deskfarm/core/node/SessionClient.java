@@ -172,6 +172,7 @@ public final class SessionClient implements Network.Receiver {
     } else if (orders.getNumber() == nextOrders) {
       storage.noteQuarantine(orders.getQuarantined() ? orders.getSeen().getEpoch() : 0);
       if (nextOrders++ == 0) {
+        log.debug("The leader has welcomed this peer after {} ms", loop.now() - openedAt);
         welcomed.run();
       }
       heardAt = loop.now();
@@ -279,6 +280,7 @@ public final class SessionClient implements Network.Receiver {
     } else if (now - heardAt > patienceMillis(beat)) {
       heardAt = now;
       overdue = true;
+      log.debug("The leader is overdue");
       directory.suspect();
       flush();
     } else if (now - sentAt > beat - Timing.BUSY_BEAT_MILLIS) {
@@ -323,6 +325,11 @@ public final class SessionClient implements Network.Receiver {
             .setSeen(directory.seen())
             .setReport(takeReport());
     diskAgreement.addTo(hello, loop.now());
+    log.debug(
+        "Greeting {}, with {} results and {} maps in hand",
+        leader.getName(),
+        hello.getReport().getDoneCount(),
+        hello.getReport().getLeasedCount());
     link = network.to(leader);
     link.send(Message.newBuilder().setHello(hello).build());
   }

@@ -1,5 +1,7 @@
 package org.deskfarm.core.jobs.schedule;
 
+import java.util.EnumSet;
+import java.util.Set;
 import org.deskfarm.core.jobs.state.StageIds;
 import org.deskfarm.format.wire.JobStatus;
 import org.slf4j.Logger;
@@ -12,7 +14,34 @@ import org.slf4j.LoggerFactory;
 final class JobEventLog {
   private static final Logger log = LoggerFactory.getLogger(JobEventLog.class);
 
-  private JobEventLog() {}
+  /** What a job passes on its way. */
+  enum Milestone {
+    LAID_OUT("has its layout"),
+    DEALT("has its first task from this leader"),
+    WON("has its first result under this leader"),
+    MAPPED("has all its maps"),
+    FINISHED("has all its results");
+
+    private final String text;
+
+    Milestone(String text) {
+      this.text = text;
+    }
+  }
+
+  private final long job;
+  private final Set<Milestone> passed = EnumSet.noneOf(Milestone.class);
+
+  JobEventLog(long job) {
+    this.job = job;
+  }
+
+  /** Only the first time counts. */
+  void passed(Milestone milestone) {
+    if (passed.add(milestone) && !StageIds.isStage(job)) {
+      log.info("Job {} {}", job, milestone.text);
+    }
+  }
 
   static void announce(JobStatus job) {
     if (StageIds.isStage(job.getJob())) {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.schedule.JobEventLog.Milestone;
 import org.deskfarm.core.jobs.shuffle.RunExchange;
 import org.deskfarm.core.jobs.state.JobWeight;
 import org.deskfarm.core.jobs.state.KeptWork;
@@ -48,6 +49,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
 
   private final SchedulerContext context;
   private final Runnable roomMade;
+  private final JobEventLog events;
 
   private final AttemptIds ids;
   private final Licences licences;
@@ -80,6 +82,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     this.roomMade = roomMade;
     this.job = job;
     this.context = context;
+    events = new JobEventLog(job.id());
     planner = new Planner(job, context, this);
     exchange = planner.exchange;
     ids = new AttemptIds(job, context);
@@ -104,6 +107,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     planner.changed(winner.getTask());
     planner.doubts.won(winner.getTask());
     exchange.entered(winner);
+    events.passed(Milestone.WON);
   }
 
   @Override
@@ -126,6 +130,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
       records.append(
           JobRecord.newBuilder().setLayout(layout),
           () -> {
+            events.passed(Milestone.LAID_OUT);
             planner.laidOut();
             roomMade.run();
           });
@@ -136,6 +141,9 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   boolean mapsJustCompleted() {
     boolean before = mapsComplete;
     mapsComplete = job.winners.mapsComplete();
+    if (mapsComplete) {
+      events.passed(job.winners.complete() ? Milestone.FINISHED : Milestone.MAPPED);
+    }
     return mapsComplete && !before;
   }
 
@@ -200,6 +208,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
 
   Attempt start(TaskName task, WorkerState worker, boolean ahead) {
     servedAt = context.now();
+    events.passed(Milestone.DEALT);
     if (job.spec.getProgram().hasStage()) {
       worker.noteQueryOf(job.history.user(), servedAt);
     }
