@@ -1,5 +1,7 @@
 package org.deskfarm.transfer;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -175,6 +177,7 @@ final class Fetch<T> {
                 piecesOf(id),
                 sum.checkedBy(ObjectVerifier.ofObject(id)).countedBy(progress));
     rebuilds.acquire();
+    long begunAt = System.nanoTime();
     try {
       arrived(
           id,
@@ -189,6 +192,11 @@ final class Fetch<T> {
       log.warn("Parity did not add up: {}", e.getMessage());
     } finally {
       rebuilds.release();
+      log.debug(
+          "A rebuild with {} spares ended after {} ms, {}",
+          recipe.getSparesCount(),
+          NANOSECONDS.toMillis(System.nanoTime() - begunAt),
+          found.keySet().containsAll(piecesOf(id)) ? "whole" : "in vain");
     }
   }
 }

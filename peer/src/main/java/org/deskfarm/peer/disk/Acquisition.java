@@ -1,18 +1,26 @@
 package org.deskfarm.peer.disk;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.IOException;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.transfer.Bytes;
 import org.deskfarm.transfer.Holders;
 import org.deskfarm.transfer.LocalStore;
 import org.deskfarm.transfer.ParityObject;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One order to get a copy: from a source, or else by computing a recipe. */
 final class Acquisition {
+  private static final Logger log = LoggerFactory.getLogger(Acquisition.class);
+
   private final Acquire order;
   private final ObjectStore store;
   private final Holders holders;
+  private final long orderedAt = System.nanoTime();
   private volatile boolean wanted = true;
 
   Acquisition(Acquire order, ObjectStore store, Holders holders) {
@@ -31,6 +39,18 @@ final class Acquisition {
   }
 
   void run() throws IOException, InterruptedException {
+    long begunAt = System.nanoTime();
+    acquire();
+    log.debug(
+        "Acquired {} bytes of {} at {} a second, after {} ms in the queue and {} of copying",
+        order.getObject().getSize(),
+        ObjectIds.name(id()),
+        order.getBytesPerSecond(),
+        NANOSECONDS.toMillis(begunAt - orderedAt),
+        NANOSECONDS.toMillis(System.nanoTime() - begunAt));
+  }
+
+  private void acquire() throws IOException, InterruptedException {
     requireWanted();
     if (store.check(id()) == LocalStore.Condition.SOUND) {
       return;

@@ -251,7 +251,7 @@ final class AttemptRun implements Runnable {
     log.debug(
         "Job {}, {} {}: {} after {} ms of fetching, {} of computing, {} of storing, {} unfinished",
         task.getJob(),
-        task.hasReduce() ? "reduce" : "map",
+        (order.getReplaces() == 0 ? "" : "repeated ") + (task.hasReduce() ? "reduce" : "map"),
         task.hasReduce() ? name.getRange() : task.getMap().getIndex(),
         done.getResult().getResultCase(),
         times.getFetchMillis(),

@@ -59,6 +59,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
 
   private final AttemptOrders orders;
   private final AttemptResults results;
+  private final JobTrace trace;
 
   private final Set<Long> rerun = new LinkedHashSet<>();
 
@@ -96,6 +97,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     commit = new JobCommit(job, context, exchange, records::append);
     orders = new AttemptOrders(job, context, planner);
     results = new AttemptResults(this, context, attempts, records, ids.voidWork, roomMade);
+    trace = new JobTrace(job, context, planner);
     hadBase = job.kept.hasBase();
     job.winners.watch(this);
     tickedAt = context.now();
@@ -380,6 +382,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
       attempts.discard(stuck);
     }
     planner.review(attempts.all(), lost, excused);
+    trace.tick(attempts.all());
     if (licences.limited() && planner.wantsMap()) {
       licences.makeWayForMap();
     }

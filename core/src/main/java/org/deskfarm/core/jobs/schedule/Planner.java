@@ -365,6 +365,11 @@ final class Planner {
     return least;
   }
 
+  /** Whether the map's input must be rebuilt from parity. */
+  boolean hasNoHolder(TaskName map) {
+    return rebuildLimit.rebuilds(map);
+  }
+
   /** Whether nobody has any part of this map. */
   boolean isPending(TaskName map) {
     int mask = job.shuffle.bandsOf(map);

@@ -274,6 +274,11 @@ final class GatheredExchange implements RunExchange {
   }
 
   @Override
+  public String summary() {
+    return losses.summary();
+  }
+
+  @Override
   public Predicate<Attempt> excused() {
     boolean anyLost = losses.anyNeeded();
     return each ->

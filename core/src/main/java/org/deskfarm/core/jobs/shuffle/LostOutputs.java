@@ -22,6 +22,8 @@ import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Winner;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a finished task runs again: only if its output is needed, and no copy has been in
@@ -29,6 +31,8 @@ import org.deskfarm.format.wire.Winner;
  * the best choice. If a holder answers before the new attempt ends, its copy is used after all.
  */
 final class LostOutputs {
+  private static final Logger log = LoggerFactory.getLogger(LostOutputs.class);
+
   static final long LEAST_GRACE_MILLIS = 1_000;
 
   /** A peer that still needs an output says so about once a second. */
@@ -220,6 +224,15 @@ final class LostOutputs {
         .toList();
   }
 
+  String summary() {
+    long needed = losses.values().stream().filter(loss -> !loss.missed.isEmpty()).count();
+    return losses.size()
+        + " outputs are out of reach, "
+        + needed
+        + " of them needed, and readers miss "
+        + wantedUntil.size();
+  }
+
   boolean anyNeeded() {
     return losses.values().stream().anyMatch(loss -> !loss.missed.isEmpty());
   }
@@ -335,6 +348,17 @@ final class LostOutputs {
   }
 
   private Loss lose(Winner winner, long now) {
+    if (log.isDebugEnabled() && !losses.containsKey(winner.getAttempt())) {
+      unreadable(winner, now)
+          .forEach(
+              id ->
+                  log.debug(
+                      "An output of {}, splits {}, is out of reach: away {}, silent {}",
+                      winner.getPeer(),
+                      winner.getTask().getSplitsList().stream().limit(1).toList(),
+                      store.awayHolders(id),
+                      store.presentHolders(id).stream().map(Session::name).toList()));
+    }
     return losses.computeIfAbsent(
         winner.getAttempt(), _ -> new Loss(winner, now, silence(winner, now)));
   }

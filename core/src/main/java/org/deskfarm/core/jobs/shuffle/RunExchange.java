@@ -140,6 +140,9 @@ public interface RunExchange extends Winners.Listener {
   /** For people: some of the absent PCs whose copies the job is waiting for. */
   List<String> awaitedHolders();
 
+  /** For the debug log. */
+  String summary();
+
   /** The reduces that wait for input which no other attempt could get either. */
   Predicate<Attempt> excused();
 

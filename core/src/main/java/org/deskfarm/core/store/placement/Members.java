@@ -20,9 +20,13 @@ import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.format.topology.Floors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The peers that are here, arranged so that no question needs a scan of all of them. */
 public final class Members {
+  private static final Logger log = LoggerFactory.getLogger(Members.class);
+
   /** A peer that has only lost its connection is back within this time, so repair waits as long. */
   public static final long GRACE_MILLIS = 1_000;
 
@@ -157,6 +161,10 @@ public final class Members {
       if (member != null && member.session.quiet(now) != quiet.get(member.peer.number)) {
         quiet.flip(member.peer.number);
         member.suspicionChangedAt = now;
+        log.debug(
+            "Peer {} {}",
+            member.name(),
+            member.session.quiet(now) ? "is suspected" : "answers again");
         changed.add(member);
       }
     }

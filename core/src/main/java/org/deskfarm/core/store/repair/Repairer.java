@@ -88,6 +88,7 @@ public final class Repairer {
   private final Mover mover;
   private final Demands demands;
   private final DiskLimit diskLimit;
+  private final RepairTrace trace;
 
   /** The lines in which, since the last tick, a pass found only waits for links, or few targets. */
   private final Set<RepairQueue.Line> bookedOut = new HashSet<>();
@@ -125,6 +126,7 @@ public final class Repairer {
             catalogue, members, locator, placer.balance, demands, queue, loop.now());
     awaited = new AwaitedObjects(loop, table, locator, monitor);
     underway = new PendingRepairs(loop, table, monitor);
+    trace = new RepairTrace(table, members, queue, underway);
     shares = new RepairShares(zones, queue, monitor);
     recipients =
         new Recipients(
@@ -202,6 +204,7 @@ public final class Repairer {
     monitor.tick(now, loop.wallClock(), shuffling);
     beginPasses(now);
     pass();
+    trace.tick(now);
     seals.tick();
     if (!shuffling) {
       audit.tick();
@@ -416,6 +419,7 @@ public final class Repairer {
     // share.
     repairTask.order(Placer.isLargeRun(table, id) ? 1 : millis);
     underway.started(repairTask, need.repair(), (long) millis);
+    trace.ordered(repairTask, need);
     placer.charge(target, Member.Load.of(table.kind(id)));
     return Outcome.STARTED;
   }
