@@ -190,3 +190,8 @@ That is two settings and no profile, and no quicker than it once was on CSV, so 
 2. **Reduces take 6 s with a fifth of the cores idle, and the client ends 1.8 s after the commit.**
 3. **A killed leader still costs 6 s, and a frozen one about 20,** which is not traced. After the kill, slots waited for it during a third of the maps' time, and its successor's thread waited for a core for 42% of it.
 4. **Storms wait, with 30 to 47% of the cores idle.** B's maps were done at 53 s, and lost runs were made again until 94. The leader's thread was running or queued throughout, and repair copied 91 GB. The model gives 40 s for such a storm, so it can't guide this yet.
+
+## The Fleet's faults, traced
+
+**The question, written before the run:** why is a cold job twice a warm one, why does a frozen leader cost 20 s, and what do storms wait for while a third of the cores idle?
+None of the three shows in the model or on one machine, and the last run kept no logs or profiles of them.
