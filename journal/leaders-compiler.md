@@ -19,6 +19,8 @@ The founder has both, since it leads until it first goes. So has one in sixteen 
 `SeatPlan` weighs a PC without it as worse than a shared switch, and better than a shared floor. It doesn't invite one for its compiler if it is away more than half of the others are.
 
 A first version wrote the choice into the settings when a PC joined, and moved seats only from 300 peers on. An upgraded office would then never have had such a leader, and the threshold was one more mode. Both went.
+The second drew in the caretaker and again in the launcher's shell, with two different hashes, and neither knew the founder, whose setting is cleared once it has founded.
+Now Java alone draws, and writes the result at the join. A caretaker draws again for a PC that has no such line, so only an upgraded peer with no caretaker goes without.
 
 ## What it gained
 

@@ -1,14 +1,6 @@
 # shellcheck shell=bash disable=SC2034 # The launchers read compiler_options.
 # Sourced by both launchers. journal/compilers.md has the measurements.
 
-# Whether the peer with these settings is one of the few that have both compilers, for when they lead.
-# Compilers.java chooses likewise for a desktop's peer. See journal/leaders-compiler.md.
-may_lead() {
-  grep -qsx 'compilers *= *both' "$1" && return
-  ! grep -qs '^compilers *=' "$1" && grep -qsx 'may_hold_seat *= *true' "$1" || return 1
-  grep -qx 'founder *= *true' "$1" || (($(grep '^name *=' "$1" | cksum | cut -d ' ' -f 1) % 16 == 0))
-}
-
 # Takes the command line, and sets compiler_options. Only a command that works through much data
 # itself repays the time of the JVM's optimising compiler.
 choose_compiler() {
@@ -19,8 +11,8 @@ choose_compiler() {
   done
   case ${1:-} in
     peer)
-      if [[ ${2:-} == run ]] && may_lead "${4:-/var/lib/deskfarm}/peer.properties"; then
-        # A new leader then has its code in half the time, and that is as fast.
+      if [[ ${2:-} == run ]] && grep -qsx 'compilers *= *both[[:space:]]*' "${4:-/var/lib/deskfarm}/peer.properties"; then
+        # A new leader then has its code in half the time, and as fast. See journal/leaders-compiler.md.
         compiler_options+=(-XX:InlineSmallCode=500 -XX:FreqInlineSize=150)
       else
         compiler_options=(-XX:TieredStopAtLevel=1)

@@ -10,12 +10,13 @@ import org.deskfarm.net.Settings;
 /**
  * Which peers have the JVM's optimising compiler. It halves a leader's work, but only costs other
  * peers, and a running JVM can't be given it. So a few start with it, and the seats move to those
- * (journal/leaders-compiler.md). tools/compiler.sh chooses likewise for a peer that has no
- * caretaker.
+ * (journal/leaders-compiler.md). The choice is written into a new peer's settings, where the
+ * launcher of a peer with no caretaker finds it.
  */
 public final class Compilers {
   public static final String SETTING = "compilers";
 
+  public static final String BOTH = "both";
   private static final int ONE_IN = 16;
 
   private Compilers() {}
@@ -31,13 +32,15 @@ public final class Compilers {
     return !System.getProperty("java.vm.info").contains("emulated-client");
   }
 
-  /** The founder leads until it first goes. */
+  /** Whether a PC that may hold a seat is one of the few. */
+  public static boolean draws(String name) {
+    return new SplittableRandom(name.hashCode()).nextInt(ONE_IN) == 0;
+  }
+
+  /** A PC that joined under an earlier release has no such setting. */
   private static boolean both(Settings settings) throws IOException {
-    if (settings.has(SETTING)) {
-      return settings.string(SETTING).equals("both");
-    }
-    return settings.flag("founder")
-        || (settings.flag("may_hold_seat")
-            && new SplittableRandom(settings.string("name").hashCode()).nextInt(ONE_IN) == 0);
+    return settings.has(SETTING)
+        ? settings.string(SETTING).equals(BOTH)
+        : settings.flag("may_hold_seat") && draws(settings.string("name"));
   }
 }

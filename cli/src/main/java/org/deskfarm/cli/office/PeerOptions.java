@@ -191,6 +191,10 @@ final class PeerOptions {
     }
     others.put("owner", noOwner ? "none" : "desktop");
     others.put("confine_jobs", "" + confined);
+    // The founder leads until it first goes.
+    if (founder || (mayHoldSeat && Compilers.draws(name()))) {
+      others.putIfAbsent(Compilers.SETTING, Compilers.BOTH);
+    }
 
     new PeerConfig(
             contact(),
