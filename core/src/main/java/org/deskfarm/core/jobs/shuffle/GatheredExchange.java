@@ -41,7 +41,8 @@ final class GatheredExchange implements RunExchange {
   private final Crew crew;
   private final DepotBooking depots;
   private final BaseWait baseWait;
-  private final ReducerAssignment homes;
+  private final HomeTable homes;
+  private final ReducerAssignment assignment;
   private final LostOutputs losses;
   private final LiveCopies liveCopies;
   private final StalledFetchDetector stalledFetches;
@@ -59,7 +60,8 @@ final class GatheredExchange implements RunExchange {
     depots.inherit(job.shuffle.roles.floors());
     rolesReviewedAt = context.now();
     baseWait = new BaseWait(job, context, bands.influx);
-    homes = new ReducerAssignment(job, context, bands, sizes, baseWait::mayGather, this::gathers);
+    homes = new HomeTable(job, context, sizes, this::gathers);
+    assignment = new ReducerAssignment(job, context, bands, sizes, homes, baseWait::mayGather);
     losses =
         new LostOutputs(job, context.store, peer -> context.sessionManager.session(peer) != null);
     liveCopies = new LiveCopies(context.loop, job, context.store);
@@ -77,7 +79,7 @@ final class GatheredExchange implements RunExchange {
 
   @Override
   public void bandMoved() {
-    homes.moved();
+    assignment.bandMoved();
   }
 
   @Override
@@ -114,7 +116,7 @@ final class GatheredExchange implements RunExchange {
 
   @Override
   public Homes homes() {
-    return homes;
+    return assignment;
   }
 
   @Override

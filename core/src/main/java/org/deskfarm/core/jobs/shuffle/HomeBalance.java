@@ -23,6 +23,11 @@ final class HomeBalance {
   /** A quick peer may only have had less else to do, so just this power of its pace is trusted. */
   private static final double TRUST_IN_SPEED = 0.5;
 
+  /** A home reduces this much while a newcomer connects to the holders and warms its worker. */
+  private static final double START_BYTES = 100_000_000;
+
+  private static final double MOST_START_RANGES = 1.5;
+
   /** One peer and the ranges that it has yet to reduce. */
   static final class Home {
     /** Those that have not begun, in order. */
@@ -66,6 +71,11 @@ final class HomeBalance {
     this.weight = weight;
     this.gathering = gathering;
     this.leastGain = leastGain;
+  }
+
+  /** In ranges of this size, what a peer that is no home yet loses before its first. */
+  static double start(double meanBytes) {
+    return Math.min(MOST_START_RANGES, START_BYTES / Math.max(1, meanBytes));
   }
 
   /** {@code homes} are all that read one band. The moves are made in them. */
