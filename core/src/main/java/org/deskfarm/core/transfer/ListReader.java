@@ -29,6 +29,12 @@ public final class ListReader {
   /** An answer is small, so one that takes longer is overtaken. */
   private static final long PATIENCE_MILLIS = 1_000;
 
+  /**
+   * While maps run, no reduce waits for it. A keeper is then mostly slow because all readers are
+   * calling on it at once, and its partner would have them all call again.
+   */
+  private static final long LEISURELY_MILLIS = 5_000;
+
   /** Before another round of all who could answer. */
   private static final long PAUSE_MILLIS = 200;
 
@@ -106,6 +112,7 @@ public final class ListReader {
   List<Ask> plan(long now, Function<List<Contact>, Contact> best) {
     List<Ask> asks = new ArrayList<>();
     int open = 0;
+    long patience = listing.getComplete() ? PATIENCE_MILLIS : LEISURELY_MILLIS;
     for (Cursor cursor : behind) {
       if (open == MOST_ASKS) {
         break;
@@ -117,7 +124,7 @@ public final class ListReader {
       List<Contact> untried = new ArrayList<>(cursor.keepers);
       untried.removeAll(cursor.tried);
       if (last == null
-          || (now - last.madeAt > PATIENCE_MILLIS && (last.keeper != null || !untried.isEmpty()))) {
+          || (now - last.madeAt > patience && (last.keeper != null || !untried.isEmpty()))) {
         Contact keeper = untried.isEmpty() ? null : best.apply(untried);
         if (keeper != null) {
           cursor.tried.add(keeper);

@@ -136,6 +136,17 @@ class FetchPlannerTest {
   }
 
   @Test
+  void aSlowKeeperCostsNoSecondConnectionUntilTheMapsAreDone() {
+    list(1, false, ListPage.newBuilder().addShelves(run(10, 100, NEAR)));
+    assertThat(onlyAsk(0).keeper).isEqualTo(NEAR);
+
+    assertThat(planner.asks(3_000)).isEmpty();
+
+    list(1, true, ListPage.newBuilder());
+    assertThat(onlyAsk(3_000).keeper).isEqualTo(FAR);
+  }
+
+  @Test
   void aRunStaysMissedThoughItIsListedAgainAndAgain() {
     learn(1, true, ListPage.newBuilder().addShelves(run(10, 100, NEAR)));
     planner.ended(onlyRead(0), true, 0);

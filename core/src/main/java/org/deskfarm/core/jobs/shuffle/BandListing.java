@@ -40,8 +40,11 @@ final class BandListing {
   /** All readers are told at once no more often than this for each. */
   private static final long ROUND_MILLIS_PER_READER = 2;
 
-  /** A round waits until each reader has this much to fetch for each list. */
-  private static final long ROUND_BYTES_PER_READ = 256_000;
+  /**
+   * A round waits until each reader has this much to fetch for each list. Asking for the list and
+   * its pieces costs as much as a tenth of that.
+   */
+  private static final long ROUND_BYTES_PER_READ = 1_000_000;
 
   /** What a reduce may be waiting for is never held back for longer. */
   private static final long URGENT_MILLIS = 200;

@@ -1,6 +1,5 @@
 package org.deskfarm.core.jobs.shuffle;
 
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
