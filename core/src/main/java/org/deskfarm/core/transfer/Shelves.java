@@ -114,12 +114,6 @@ public final class Shelves {
     paces.values().removeIf(pace -> pace.until < clock.getAsLong());
   }
 
-  /** How many whole copies a run needs. */
-  synchronized int copies(Place wish) {
-    Stock stock = stocks.get(new Key(wish.getJob(), wish.getFloor()));
-    return stock != null && stock.list.getHomesCount() ? COPIES - 1 : COPIES;
-  }
-
   synchronized void forget(long job) {
     stocks.keySet().removeIf(key -> key.job == job);
   }
@@ -153,7 +147,7 @@ public final class Shelves {
     Collections.rotate(open, -2 * shelf.number);
     open.removeIf(
         each -> each.getRoom() <= size || failed.test(name(each)) || suspects.contains(name(each)));
-    while (chosen.size() < copies(wish)) {
+    while (chosen.size() < COPIES) {
       open.removeIf(each -> chosen.stream().anyMatch(any -> any.getMachine() == each.getMachine()));
       Depot best = null;
       double least = Double.POSITIVE_INFINITY;

@@ -141,7 +141,7 @@ public final class WritePlan {
    * @throws Refused if the last try got nowhere, or too many targets have failed
    */
   public synchronized boolean needsAnotherTry() {
-    if (copies.size() >= (isRun() ? peers.shelves.copies(wish) : COPIES)) {
+    if (copies.size() >= COPIES) {
       return false;
     }
     int steps = copies.size() + failures.size() + hastyTries;

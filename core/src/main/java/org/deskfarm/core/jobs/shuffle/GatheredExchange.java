@@ -106,7 +106,6 @@ final class GatheredExchange implements RunExchange {
   public List<String> placeFor(WorkerState writer) {
     List<String> floors =
         job.shuffle.floors().stream().map(zone -> bands.zones.floorFor(zone, writer)).toList();
-    reviewCopies();
     if (!listings.isEmpty()) {
       for (String floor : floors.isEmpty() ? List.of(writer.session.floor()) : floors) {
         depots.supply(writer.session, floor, expectedBytes(), listings.size());
@@ -156,14 +155,8 @@ final class GatheredExchange implements RunExchange {
     }
   }
 
-  private void reviewCopies() {
-    depots.homesCount(
-        !job.spec.hasLiveCopies() && !job.kept.active() && !context.store.churnIsFast());
-  }
-
   private void reviewRoles() {
     if (!job.winners.mapsComplete()) {
-      reviewCopies();
       depots.refresh();
     }
     var changes =

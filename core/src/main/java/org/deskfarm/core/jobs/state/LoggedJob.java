@@ -511,11 +511,7 @@ public final class LoggedJob {
     return shuffle.fits(winner.getTask(), output)
         && ids.equals(Tasks.objects(output))
         && ids.stream().allMatch(id -> leases.contains(ObjectIds.lease(id)))
-        && done.getStoredList().stream()
-            .allMatch(
-                each ->
-                    storage.acceptable(
-                        each, output.getRunsCount() > 0 && !kept.active() ? COPIES - 1 : COPIES));
+        && done.getStoredList().stream().allMatch(storage::acceptable);
   }
 
   private static Winner asWinner(TaskWon won) {

@@ -106,8 +106,6 @@ public interface ObjectLocations {
   /** The part of the peers that has gone in each of the last few seconds. */
   double departureRate();
 
-  boolean churnIsFast();
-
   /** Where the further copies of an object that this peer is about to write should go; or none. */
   List<Contact> advise(Place wish, Session writer);
 

@@ -162,11 +162,6 @@ final class StoreForJobs implements ObjectLocations {
   }
 
   @Override
-  public boolean churnIsFast() {
-    return replicaReports.repairer.monitor.churnIsFast();
-  }
-
-  @Override
   public double departureRate() {
     return replicaReports.repairer.monitor.departureRate();
   }
@@ -210,8 +205,7 @@ final class StoreForJobs implements ObjectLocations {
     }
     depots.sort(Comparator.comparing(Contact::getName));
     int count = depots.size();
-    depots.addAll(
-        all || count == 0 || (count < 2 && catalogue.objects.copies(run) > 2) ? others : List.of());
+    depots.addAll(all || count < 2 ? others : List.of());
     return new Sources(depots, count);
   }
 
@@ -238,9 +232,6 @@ final class StoreForJobs implements ObjectLocations {
   @Override
   public void keepLive(long object, int copies) {
     demands.keepLive(object, copies);
-    if (copies > 0 && churnIsFast()) {
-      replicaReports.repairer.monitor.suspect(object);
-    }
 
     replicaReports.repairer.monitor.suspect(object);
   }

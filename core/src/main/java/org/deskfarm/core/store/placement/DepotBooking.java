@@ -122,7 +122,6 @@ public final class DepotBooking {
     List<Entry> sent = List.of();
     int suitableExtras;
     int version = -1;
-    boolean homesCount;
     long orderedAt;
 
     Deal(Member writer, Floor floor) {
@@ -143,7 +142,6 @@ public final class DepotBooking {
 
   private double bytes;
   private int bands;
-  private boolean homesCount;
 
   DepotBooking(long job, Loop loop, Members members, Depots all, Placer placer) {
     this.job = job;
@@ -213,14 +211,6 @@ public final class DepotBooking {
             .computeIfAbsent(floorName, _ -> new Deal(writer, floor));
     deal.orderedAt = loop.now();
     update(deal);
-  }
-
-  /** Whether writers are to make only two whole copies from now on. */
-  public void homesCount(boolean count) {
-    if (count != homesCount) {
-      homesCount = count;
-      floors.values().forEach(floor -> floor.version++);
-    }
   }
 
   /** Corrects the lists of writers that may still hold maps, but get no new orders. */
@@ -297,14 +287,11 @@ public final class DepotBooking {
     if (entries.stream().filter(each -> !each.isShort).count() > COPIES) {
       entries.removeIf(Entry::isShort);
     }
-    if (!entries.equals(deal.sent)
-        || deal.asOneSwitch != deal.floor.asOneSwitch
-        || deal.homesCount != homesCount) {
-      deal.homesCount = homesCount;
+    if (!entries.equals(deal.sent) || deal.asOneSwitch != deal.floor.asOneSwitch) {
       deal.sent = entries;
       deal.asOneSwitch = deal.floor.asOneSwitch;
       var list = DepotList.newBuilder().setJob(job).setFloor(deal.floor.name);
-      list.setHomesCount(homesCount).setWriter(describe(entry(writer, 0)));
+      list.setWriter(describe(entry(writer, 0)));
       entries.forEach(each -> list.addDepots(describe(each)));
       if (deal.asOneSwitch) {
         list.getWriterBuilder().clearNetworkSwitch();

@@ -141,10 +141,6 @@ public final class RedundancyMonitor {
     return churn.rate();
   }
 
-  public boolean churnIsFast() {
-    return churn.fast();
-  }
-
   private void suspectWork(PeerRecord peer) {
     for (ObjectPurpose kind : KINDS_OF_WORK) {
       table.objectsOf(peer, kind).sorted().forEach(work::addAndMoveToFirst);
@@ -210,9 +206,7 @@ public final class RedundancyMonitor {
   }
 
   private void inspectWork(long now) {
-    if (!churn.review(members.reconciledCount(), now).isEmpty()) {
-      catalogue.peers.all().forEach(this::suspectWork);
-    }
+    churn.review(members.reconciledCount(), now).forEach(this::suspectWork);
     for (int i = 0; i < LOOKS_PER_TICK && !work.isEmpty(); i++) {
       inspect(work.removeFirstLong());
     }

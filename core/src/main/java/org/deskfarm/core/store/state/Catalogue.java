@@ -422,11 +422,11 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
-  public boolean acceptable(StoredObject object, int copies) {
+  public boolean acceptable(StoredObject object) {
     long id = object.getObject().getId();
     return leases.admits(id)
         && !objects.contains(id)
-        && holdings.holders(object.getCopiesList()).size() >= copies;
+        && holdings.holders(object.getCopiesList()).size() >= COPIES;
   }
 
   @Override

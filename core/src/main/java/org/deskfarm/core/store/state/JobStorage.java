@@ -148,7 +148,7 @@ public interface JobStorage {
   boolean leaseAdmits(long object);
 
   /** Whether its lease admits it, and the object has three copies on distinct disks, none lost. */
-  boolean acceptable(StoredObject object, int copies);
+  boolean acceptable(StoredObject object);
 
   /** Enters an acceptable object, with one hold. */
   void add(StoredObject object, Purpose purpose);

@@ -245,9 +245,6 @@ public final class ObjectLifecycle {
     if (table.kind(id) == ObjectPurpose.PARITY) {
       return 1;
     }
-    if (table.kind(id) == ObjectPurpose.MAP_OUTPUT) {
-      return COPIES - 1;
-    }
     ParityGroup group = table.group(id);
     return group == null ? COPIES : group.fewestCopies;
   }
