@@ -46,6 +46,12 @@ Seed 2 missed it with and without them, and ended the day with a disk at 99%, ag
 
 **What evening out gains the job by itself was not measured** for the chosen rules, nor how even the first two buildings become. The last row of the first table has leases and lists of depots too.
 
+## Two small disks traded copies
+
+A test of crowded disks passed only with its seed. It asked for no move between the 15th and the 20th minute, and so took the next round of evening out, which is due at the 20th, for a fault.
+An hour of each of twelve seeds showed a real one in the first: 236 copies in two minutes. Two moves at once took a disk of 40 chunks from having room to being crowded, and left their source with room.
+A move's target must now have room beside what it is already fetching. The test counts how often one disk is given one copy.
+
 ## Why the campus slowed from 19.6 to 24.6 minutes
 
 **It was not traced.** No old commit was played. Ten of the 128 commits between the two touch the model, the balance or the shares, and four of those change how bands are cut.

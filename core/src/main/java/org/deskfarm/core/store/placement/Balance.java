@@ -241,6 +241,12 @@ public final class Balance {
     return fill(member) <= meanFill + margin() / 2;
   }
 
+  /** The same once the copies that it is fetching have come, if each is of this size. */
+  public boolean keepsRoom(Member member, long size) {
+    double coming = member.acquiring * size / Math.max(1, room(member.session.disk()));
+    return fill(member) + coming <= meanFill + margin() / 2;
+  }
+
   /** Whether a copy that is moved here could stay. */
   public boolean welcomes(Member member) {
     return !shunned(member.peer) && hasRoom(member);

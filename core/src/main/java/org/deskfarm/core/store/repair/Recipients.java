@@ -82,6 +82,7 @@ final class Recipients {
       eligible =
           eligible
               .and(placer.balance.homesFor(id, table.holders(id)))
+              .and(other -> placer.balance.keepsRoom(other, table.size(id)))
               .and(
                   other ->
                       !table.heldBy(id, other.peer) && !placer.balance.hasItsShare(id, other.peer));

@@ -1,6 +1,8 @@
 package org.deskfarm.core.store.repair;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -200,15 +202,25 @@ class RepairTest {
                     .containsExactly("low", "low", "low"));
   }
 
-  @Test
-  void aFloorWithCrowdedDisksIsNotGivenBackWhatWasMovedOffIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void aFloorWithCrowdedDisksIsNotGivenBackWhatWasMovedOffIt(int seed) {
+    var office = new FakeOffice(12, seed);
     for (FakePeer peer : office.peers) {
       peer.diskBytes = (peer.floor().equals("low") ? 200 : 40) * FakeOffice.CHUNK_BYTES;
     }
     office.put("/claims", 48);
-    office.run(900_000);
+    office.run(2_100_000);
+    // Disks even out in rounds. A later one may undo a move, but no copy goes to and fro.
+    var arrivals =
+        office.acquires().stream()
+            .collect(
+                groupingBy(
+                    given -> List.of(given.to(), given.order().getAcquire().getObject()),
+                    counting()));
+    assertThat(arrivals.values()).isNotEmpty().allMatch(count -> count <= 2);
     office.orders.clear();
-    office.run(300_000);
+    office.run(240_000);
     assertThat(office.acquires()).isEmpty();
   }
 
