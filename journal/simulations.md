@@ -51,7 +51,11 @@ The last row also slows plain Python and reaches the programs that an item start
 
 A function *only computes* if it and its items name nothing but listed packages, no name that looks like a setting, none of `os`, `open`, `getattr` and the like, and assign attributes only of `self`.
 Its items then share a fork. Each unpickles the function anew, with its globals, classes and caches, and the global generators of Python, numpy and numba are reseeded. If unpickling takes longer than a fork, it gets forks. So does every other function.
-A mistaken "no" costs only time. A mistaken "yes" needs code that changes a listed package's own containers in place, or a package that keeps hidden state, as old versions of ARPACK do for their starting vector.
+A mistaken "no" costs only time. A mistaken "yes" needs a package that keeps hidden state, as old versions of ARPACK do for their starting vector, or that hands out its own objects from a call.
+
+**The names alone were not enough.** On real peers, each item saw the last one's `norm.random_state = seed`, if any class had a field of that name, and its `USFederalHolidayCalendar().rules.append(...)`.
+No rule on names tells those from changes to the item's own objects. So a shared fork now notes all that the code's names reach in its packages, and ends after an item that has changed any of it.
+Code from `exec` or `python -c` was not looked at at all, since it has no file, like a data class's methods.
 
 ## What the interpreter does ahead, and what could differ
 

@@ -20,7 +20,7 @@ _MOST_BYTES = 100_000_000
 
 # The PCs need none of these installed. Each comes after those that it imports.
 _MODULES = [_task.CLOUDPICKLE, *(f"deskfarm._{name}" for name in [
-    "pandas_results", "results", "stored_rows", "task", "preloading", "serving"])]
+    "pandas_results", "results", "stored_rows", "task", "preloading", "watching", "serving"])]
 
 
 class Shipment:

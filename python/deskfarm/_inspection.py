@@ -45,6 +45,7 @@ class Sightings:
         # The installed ones that it refers to, and their functions.
         self.packages: set[str] = set()
         self.functions: set[str] = set()
+        self.roots: set[tuple[str, str]] = set()
 
     def note(self, value: Any, is_own: Callable[[str], bool]) -> None:
         is_function = inspect.isroutine(value)
@@ -55,13 +56,15 @@ class Sightings:
         package = module.partition(".")[0]
         if package in sys.modules and not is_own(package):
             self.packages.add(package)
+            if not is_function:
+                kind = value if isinstance(value, type) else type(value)
+                self.roots.add((module, "" if isinstance(value, types.ModuleType) else kind.__qualname__))
         # Pickles themselves use these.
         if is_function and package not in ("cloudpickle", "deskfarm") and value is not getattr and not is_own(package):
             self.functions.add(getattr(value, "__name__", ""))
 
     def hints(self, function: object, first_imports: Iterable[str], loads_late: bool) -> Hints:
-        # Python itself writes the methods of a data class.
-        steps = [list(_steps(code)) for each in self.codes if each.co_filename != "<string>" for code in codes_in(each)]
+        steps = [list(_steps(code)) for each in self.codes if not _is_generated(each) for code in codes_in(each)]
         names = self.functions | {step.argval for code in steps for step in code if step.opcode in dis.hasname}
         body = getattr(function, "__code__", None)
         return Hints(
@@ -69,7 +72,9 @@ class Sightings:
             steers_imports=not names.isdisjoint(["environ", "putenv", "addsitedir"]) or {"sys", "path"} <= names,
             imports=[(name, ()) for name in first_imports] + (_imports(body) if body else []),
             assigned_globals=frozenset(_arguments(steps, "STORE_GLOBAL", "STORE_ATTR")),
-            only_computes=self._only_computes(steps, names))
+            only_computes=self._only_computes(steps, names),
+            roots=frozenset(self.roots | {(name, "") for name in _arguments(steps, "IMPORT_NAME")}),
+            names=frozenset(names))
 
     def _only_computes(self, steps: list[list[dis.Instruction]], names: set[str]) -> bool:
         packages = self.packages | {name.partition(".")[0] for name in _arguments(steps, "IMPORT_NAME")}
@@ -81,6 +86,11 @@ class Sightings:
                 and not any(map(_SETTING.fullmatch, names - _NOT_SETTINGS))
                 and _arguments(steps, *_STORES) <= of_self | _PLAIN_ATTRIBUTES
                 and not ("numba" in packages and _arguments(steps, "STORE_GLOBAL")))
+
+
+def _is_generated(code: types.CodeType) -> bool:
+    """As a data class's methods are. What `exec` or `python -c` has read has no file either."""
+    return code.co_filename == "<string>" and getattr(code, "co_qualname", code.co_name).startswith("__")
 
 
 def _steps(code: types.CodeType) -> Iterable[dis.Instruction]:

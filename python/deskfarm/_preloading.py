@@ -28,8 +28,11 @@ class Hints(NamedTuple):
     # The modules that it imports in its own body, with the names that it takes from them.
     imports: list[tuple[str, tuple[str, ...]]]
     assigned_globals: frozenset[str]
-    # It can change nothing but its own objects and the global random generators.
+    # It can change nothing but its own objects, the global random generators, and what a PackageWatch sees.
     only_computes: bool
+    # The installed modules, and the classes in them, that it refers to; and all the names in its code.
+    roots: frozenset[tuple[str, str]]
+    names: frozenset[str]
 
 
 class _Lesson(NamedTuple):

@@ -14,6 +14,7 @@ from typing import Any
 
 from ._preloading import Preloader
 from ._task import ItemTable, Task, trace
+from ._watching import PackageWatch
 
 BATCH, MESSAGE, STATUS, NEXT, ENDED, RAISED = b"B", b"M", b"S", b"N", b"E", b"R"
 
@@ -77,14 +78,17 @@ class _Server:
 
     def _run_items(self, numbers: range) -> range:
         """As many as one process may. Gives those that are next."""
+        watch = PackageWatch(self._hints.roots, self._hints.names) if self._reloads and hasattr(os, "fork") else None
         while True:
             self._worker.send(STATUS, b"item %d" % numbers[0])
             succeeded = self._attempt(functools.partial(self._run_item, numbers[0]))
             if succeeded and len(numbers) == 1:
                 self._worker.send(NEXT)
             numbers = numbers[1:] if succeeded and len(numbers) > 1 else self._next_share()
+            if not (numbers and succeeded and self._reloads) or (watch and watch.has_changed()):
+                return numbers
             # pandas and statsmodels draw with it, and it keeps the figures.
-            if not (numbers and succeeded and self._reloads) or "matplotlib.pyplot" in sys.modules:
+            if "matplotlib.pyplot" in sys.modules:
                 return numbers
             self._empty_folder()
             self._preloader.reseed_for_next_item()

@@ -187,6 +187,11 @@ class AsInANewProcess(unittest.TestCase):
 
         self.assertEqual(farm.map(visit, range(20), tasks=1), [([n], ([], "warn", None)) for n in range(20)])
 
+    def test_nor_if_the_function_has_no_file(self) -> None:
+        script: dict[str, Any] = {"numpy": numpy, "__name__": "__main__"}
+        exec("def visit(_): return numpy.seterr(over='raise')['over']", script)
+        self.assertEqual(farm.map(script["visit"], range(20), tasks=1), ["warn"] * 20)
+
     def test_nor_if_they_only_compute_and_so_share_a_process(self) -> None:
         @dataclasses.dataclass
         class Book:
@@ -211,6 +216,21 @@ class AsInANewProcess(unittest.TestCase):
         self.assertEqual(list(seen), [([n], Book([n]), [0, n]) for n in range(20)])
         self.assertEqual(set(draws[::5]), {(random.Random(1).gauss(0, 1), numpy.random.RandomState(1).normal())})
         self.assertEqual(len(set(sum(draws, ()))), 2 * 17)
+
+    def test_nor_if_they_change_a_packages_own_objects(self) -> None:
+        def leap(_: int) -> int:
+            import calendar
+            days: list[int] = calendar.mdays  # type: ignore[attr-defined]
+            days[2] += 1
+            return days[2]
+
+        def widen(_: int) -> float:
+            numpy.polynomial.Chebyshev.domain[0] -= 1
+            return float(numpy.polynomial.Chebyshev.domain[0])
+
+        for function, first in [(leap, 29), (widen, -2)]:
+            self.assertTrue(only_computes(function))
+            self.assertEqual(farm.map(function, range(20), tasks=1), [first] * 20)
 
     def test_a_function_that_could_leave_more_behind_gets_forks(self) -> None:
         def patch(_: int) -> None:
