@@ -67,6 +67,22 @@ final class ChangedTablesIT extends OnOneFarm {
   }
 
   @Test
+  void onlyARowThatReachesAMergesErrorRaisesIt() throws Exception {
+    both("CREATE TABLE '/guarded' AS SELECT i AS id, 0 AS n FROM range(10) t(i)");
+    String merge = "MERGE INTO '/guarded' t USING range(%s) s(id) ON t.id = s.id WHEN %s";
+    for (String others : List.of("", " WHEN MATCHED THEN UPDATE SET n = n + 1")) {
+      both(merge.formatted("5, 8", "NOT MATCHED THEN ERROR" + others));
+      both(merge.formatted("5, 15", "MATCHED AND s.id > 12 THEN ERROR" + others));
+      both(merge.formatted("15", "NOT MATCHED BY SOURCE THEN ERROR" + others));
+      for (String reached : List.of("MATCHED AND s.id = 9", "NOT MATCHED", "NOT MATCHED BY SOURCE")) {
+        assertThat(twins.refused(merge.formatted("5, 15", reached + " THEN ERROR 'oh'" + others)))
+            .contains("reached its ERROR. oh");
+      }
+    }
+    twins.assertSameRows("/guarded", List.of());
+  }
+
+  @Test
   void everyReaderSeesJustTheRowsThatLive() throws Exception {
     var changes = new RandomChanges(3, "/read", 9_000, true);
     create("/read", "");

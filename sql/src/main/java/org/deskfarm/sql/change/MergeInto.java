@@ -1,5 +1,6 @@
 package org.deskfarm.sql.change;
 
+import org.deskfarm.format.declared.TableNames;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -95,21 +96,27 @@ record MergeInto(
           case TABLE_ONLY -> table.as(alias) + " ANTI JOIN " + from;
         };
 
+    String dying = pick(own, own.stream().map(this::dying).toList());
+    List<String> acts =
+        own.stream().map(when -> String.valueOf(when.action != Action.NOTHING)).toList();
     return "%s FROM %s %s WHERE %s"
         .formatted(
-            match == Match.SOURCE_ONLY
-                ? table.row(values, ChangedTable.NO_NUMBER, ChangedTable.NO_NUMBER, born)
-                : table.rowAt(alias, values, born),
+            table.row(values, hidden(match, TableNames.SOURCE), dying, born),
             join,
             joining,
-            firstOf(own, own.stream().map(MergeInto::acts).toList()));
+            firstOf(own, acts));
   }
 
-  private static String acts(When when) {
+  /** An ERROR is raised here, since a WHERE may be tested on rows that the join would drop. */
+  private String dying(When when) {
     return when.action == Action.ERROR
-        ? "error(concat('The MERGE reached its ERROR. ', (%s)))"
+        ? "error(concat('The MERGE reached its ERROR. ', (%s)))::BIGINT"
             .formatted(when.set.values().getFirst())
-        : String.valueOf(when.action != Action.NOTHING);
+        : hidden(when.match, TableNames.ROW);
+  }
+
+  private String hidden(Match match, String column) {
+    return match == Match.SOURCE_ONLY ? ChangedTable.NO_NUMBER : ChangedTable.column(alias, column);
   }
 
   private List<String> values(ChangedTable table, When when, List<String> given) {
