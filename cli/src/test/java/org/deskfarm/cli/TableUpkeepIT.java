@@ -94,6 +94,19 @@ final class TableUpkeepIT extends OnOneFarm {
   }
 
   @Test
+  void aSyncRefusesRowsThatTheTableMayHaveAlready() throws Exception {
+    twins.sql("CREATE TABLE '/twice' (id BIGINT)");
+    write("days/2026-05-01/a.csv", "id\n1\n");
+    farm.ok("sync", "days", "/twice", "--settle=0s");
+    assertThat(farm.refused("sync", "days/2026-05-01", "/twice", "--settle=0s"))
+        .contains("has just the bytes of");
+
+    twins.sql("CREATE OR REPLACE TABLE '/twice' AS FROM '/twice'");
+    assertThat(farm.refused("sync", "days", "/twice", "--settle=0s")).contains("may repeat");
+    assertThat(twins.sql("FROM '/twice'")).isEqualTo("id\n1\n");
+  }
+
+  @Test
   void rightsAndQuotasHold() throws Exception {
     farm.ok("user", "add", "ann");
     farm.ok("user", "add", "bob");
@@ -118,7 +131,7 @@ final class TableUpkeepIT extends OnOneFarm {
         .contains("bob has a quota");
     farm.ok(BOB, "sql", delete);
     write("bobs/new.csv", "id\n-1\n");
-    farm.ok(BOB, "sync", "bobs", "/ann/rates", "--settle=0s");
+    farm.ok(BOB, "sync", "bobs", "/ann/rates", "--settle=0s", "--keep-both");
     assertThat(farm.ok(BOB, "sql", "SELECT count(*) AS n FROM '/ann/low'").out())
         .isEqualTo("n\n11\n");
     farm.refused(BOB, "snapshot", "restore", "/ann/rates", "q1");

@@ -88,6 +88,14 @@ public final class TableSync {
     SourceListing listing = source.list();
     SyncPlan.requireMarkers(source, listing, options);
     var plan = new LoadPlan(table, ledger.loaded(), listing, options, reloads);
+    if (ledger.head().getPartsCount() > 0
+        && ledger.loaded().isEmpty()
+        && options.missing() != SyncOptions.Missing.KEEP_BOTH) {
+      throw new IOException(
+          ("%s has rows that no sync loaded, as after CREATE TABLE AS, and %s may repeat them. If"
+                  + " it has only other rows, add --keep-both; or else sync into an empty table")
+              .formatted(table, source));
+    }
     tally.unchanged = plan.unchanged;
     tally.skippedLinks = listing.skippedLinks;
     listing.faults.forEach(
