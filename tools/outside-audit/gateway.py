@@ -18,8 +18,8 @@ class Refusal(Exception):
 
 
 class Gateway:
-    def __init__(self, client: Client):
-        self.client, self.process = client, client.launch("gateway", "--json")
+    def __init__(self, client: Client, *options: object):
+        self.client, self.process = client, client.launch("gateway", "--json", *options)
         assert self.process.stdout and self.process.stderr
         self.keys = json.loads(self.process.stdout.readline())
         self.process.stderr.close()

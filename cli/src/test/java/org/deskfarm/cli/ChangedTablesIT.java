@@ -74,7 +74,8 @@ final class ChangedTablesIT extends OnOneFarm {
       both(merge.formatted("5, 8", "NOT MATCHED THEN ERROR" + others));
       both(merge.formatted("5, 15", "MATCHED AND s.id > 12 THEN ERROR" + others));
       both(merge.formatted("15", "NOT MATCHED BY SOURCE THEN ERROR" + others));
-      for (String reached : List.of("MATCHED AND s.id = 9", "NOT MATCHED", "NOT MATCHED BY SOURCE")) {
+      for (String reached :
+          List.of("MATCHED AND s.id = 9", "NOT MATCHED", "NOT MATCHED BY SOURCE")) {
         assertThat(twins.refused(merge.formatted("5, 15", reached + " THEN ERROR 'oh'" + others)))
             .contains("reached its ERROR. oh");
       }

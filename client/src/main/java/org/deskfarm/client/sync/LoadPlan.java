@@ -126,7 +126,7 @@ final class LoadPlan {
             : lackedBySize.getOrDefault(file.size(), List.of())) {
       int oldDay = Days.of(old.getName());
       if ((oldDay == day || oldDay == Days.UNDATED || day == Days.UNDATED)
- && hasBytesOf(file, old)) {
+          && hasBytesOf(file, old)) {
         throw new IOException(
             "%s has just the bytes of %s, which was loaded and which the source now lacks. If it was renamed, give it that name again"
                 .formatted(file.origin(), old.getName()));

@@ -1,6 +1,5 @@
 package org.deskfarm.sql.change;
 
-import org.deskfarm.format.declared.TableNames;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.deskfarm.format.declared.TableNames;
 
 /**
  * A MERGE. Each of its three kinds of match is a join of its own, in which only the sides that have
