@@ -11,7 +11,20 @@
 | A statement about indexes, triggers and the like that DuckDB can't bind gives no rows | Translating it | No table has any, and psql asks in SQL that only PostgreSQL takes |
 | A folder is a table if it holds only files or partitions | Comparing its files' columns | Any folder can be read as a table, so the listing is only a guess at what people mean. Columns are found only when they are asked for, since that may take a job |
 
-`PostgresIT` drives it with JDBC, and damages 300 messages. psql, psycopg 2 and 3, and pandas through SQLAlchemy were tried by a script, and are not in the tests. ODBC and R have not been tried.
+`PostgresIT` drives it with JDBC, and damages 300 messages. `DriversIT` has six more clients list the tables, and then read through a killed leader.
+
+## What the real clients found
+
+| Client | Result |
+|---|---|
+| psql 15 | `\d+` and `\dt+` wanted three columns and two functions more |
+| psycopg 3.3 and 2.9; pandas 3 with SQLAlchemy 2.1 | Nothing |
+| psqlODBC 13 under pyodbc | It crashes if `SQLProcedureColumns` gets an error, and DuckDB's own `pg_proc` gave one. We now have an empty one. My first guess, that our answer with no rows had too few columns, was wrong, though it now has them all |
+| RPostgreSQL 0.7 | `dbListFields` gave the columns out of order. It has no `ORDER BY`, and PostgreSQL's index happens to give them in order. So we add one wherever it binds |
+| R's odbc with dbplyr, not in the tests | Nothing |
+| asyncpg, not in the tests | It sends no types, and expects the server to infer them. We say text, so it takes only strings as parameters |
+
+RPostgres, ADBC and the BI tools themselves have not been tried.
 
 ## Known gaps
 

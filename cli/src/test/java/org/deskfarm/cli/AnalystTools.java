@@ -24,6 +24,10 @@ final class AnalystTools {
     assumeTrue(installed, why);
   }
 
+  static boolean has(String program) {
+    return Files.exists(PROGRAMS.resolve(program));
+  }
+
   /**
    * Builds the wheel and installs it in the folder. Gives the variables with which Python finds it.
    */

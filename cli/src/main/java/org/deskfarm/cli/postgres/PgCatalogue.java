@@ -85,9 +85,10 @@ final class PgCatalogue {
   void answer(String statement, Map<String, PlanExpression> parameters, Queries.AnswerSink sink)
       throws IOException, InterruptedException {
     List<String> words = PgText.words(statement);
-    String select = inDuckDbsWords(statement, parameters);
+    String translated = inDuckDbsWords(statement, parameters);
     try (var database = new DuckDbDatabase(duckDb)) {
-      fill(database, listed(words, select));
+      fill(database, listed(words, translated));
+      String select = inColumnOrder(database, translated, words);
       List<SqlColumn> columns;
       try {
         columns = columns(database, select);
@@ -95,7 +96,8 @@ final class PgCatalogue {
         if (!has(words, OF_NOTHING) || words.contains("format_type")) {
           throw e;
         }
-        sink.start(Fragments.texts(1));
+        // A driver may read each column's description, though there is no row.
+        sink.start(Fragments.texts(PgText.selectedItems(words)));
         return;
       }
       sink.start(columns);
@@ -111,6 +113,21 @@ final class PgCatalogue {
           });
     } catch (DuckDbException e) {
       throw new PgError(PgError.BAD_STATEMENT, e.withoutStatement());
+    }
+  }
+
+  /** PostgreSQL happens to list a table's columns in their order, and drivers rely on that. */
+  private static String inColumnOrder(DuckDbDatabase database, String select, List<String> words) {
+    if (!has(words, OF_COLUMNS)) {
+      return select;
+    }
+    boolean standard = words.stream().anyMatch("columns"::equalsIgnoreCase);
+    String ordered = select + "\nORDER BY " + (standard ? "ordinal_position" : "attnum");
+    try {
+      var _ = columns(database, ordered);
+      return ordered;
+    } catch (DuckDbException hasItsOwnOrder) {
+      return select;
     }
   }
 

@@ -72,6 +72,20 @@ final class PgText {
     return TOKEN.matcher(statement).results().map(MatchResult::group).toList();
   }
 
+  /** How many items a SELECT lists, if none is a star. */
+  static int selectedItems(List<String> words) {
+    int items = 1;
+    int depth = 0;
+    for (String word : words) {
+      if (depth == 0 && word.equalsIgnoreCase("FROM")) {
+        break;
+      }
+      depth += "([".contains(word) ? 1 : ")]".contains(word) ? -1 : 0;
+      items += depth == 0 && word.equals(",") ? 1 : 0;
+    }
+    return items;
+  }
+
   static String withoutSchema(String statement) {
     return replace(statement, SCHEMA, _ -> "");
   }

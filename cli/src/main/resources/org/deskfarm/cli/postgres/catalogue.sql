@@ -22,6 +22,8 @@ CREATE MACRO pg_table_is_visible(id) AS true;
 CREATE MACRO pg_type_is_visible(id) AS true;
 CREATE MACRO pg_get_expr(tree, id) AS NULL::VARCHAR, (tree, id, pretty) AS NULL::VARCHAR;
 CREATE MACRO pg_get_serial_sequence(stored, field) AS NULL::VARCHAR;
+CREATE MACRO pg_get_viewdef(id) AS NULL::VARCHAR, (id, pretty) AS NULL::VARCHAR;
+CREATE MACRO pg_table_size(id) AS NULL::BIGINT;
 CREATE MACRO to_regclass(wanted) AS (SELECT oid FROM stored WHERE wanted IN (path, '"' || path || '"'));
 CREATE MACRO to_regtype(wanted) AS (SELECT oid FROM types WHERE wanted IN (name, spelling));
 CREATE MACRO format_type(id, digits) AS
@@ -49,13 +51,14 @@ CREATE VIEW pg_class AS
 CREATE VIEW pg_attribute AS
   SELECT stored AS attrelid, fields.name AS attname, type AS atttypid, bytes AS attlen, place AS attnum,
     modifier AS atttypmod, false AS attnotnull, false AS atthasdef, false AS attisdropped, '' AS attidentity,
-    '' AS attgenerated, 0 AS attcollation
+    '' AS attgenerated, 0 AS attcollation, 'p' AS attstorage, '' AS attcompression, -1 AS attstattarget
   FROM fields JOIN types ON oid = type;
 CREATE TABLE pg_attrdef (oid INTEGER, adrelid INTEGER, adnum SMALLINT, adbin VARCHAR);
 CREATE TABLE pg_description (objoid INTEGER, classoid INTEGER, objsubid INTEGER, description VARCHAR);
 CREATE TABLE pg_collation (oid INTEGER, collname VARCHAR, collnamespace INTEGER);
 CREATE TABLE pg_sequence (
   seqrelid INTEGER, seqstart BIGINT, seqincrement BIGINT, seqmin BIGINT, seqmax BIGINT, seqcache BIGINT, seqcycle BOOLEAN);
+CREATE TABLE pg_proc (oid INTEGER, proname VARCHAR, pronamespace INTEGER);
 CREATE TABLE pg_opclass (oid INTEGER, opcname VARCHAR, opcdefault BOOLEAN);
 CREATE VIEW pg_tables AS SELECT 'public' AS schemaname, path AS tablename FROM stored WHERE kind = 'r';
 CREATE VIEW pg_views AS SELECT 'public' AS schemaname, path AS viewname FROM stored WHERE kind = 'v';
