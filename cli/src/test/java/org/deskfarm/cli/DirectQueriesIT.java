@@ -172,7 +172,12 @@ final class DirectQueriesIT {
       for (int again = 0; again < 5; again++) {
         assertThat(ask(bob, total)).isEqualTo(new Answer("1045\n", true));
       }
-      assertThat(readsBy("bob")).isEqualTo(before + 5);
+      int leader = farm.leader();
+      farm.awaitQuorumWithout(Set.of(leader));
+      assertThat(ask(bob, total).direct).isTrue();
+      farm.peer(leader).crash();
+      assertThat(readsBy("bob")).isEqualTo(before + 6);
+      farm.up();
 
       twins.put("wages", "SELECT i AS clerk, 1 AS wage, 2 AS bonus FROM range(10) t(i)");
       assertThat(ask(bob, "SELECT sum(bonus) FROM '/wages'").rows).isEqualTo("20\n");

@@ -172,11 +172,6 @@ final class PendingRequest implements Call {
       read(
           () ->
               Reply.newBuilder().setAccess(AccessReply.newBuilder().setReliance(reliance(access))));
-    } else if (access.hasListReads()) {
-      leader
-          .jobs()
-          .whenReadsAreLogged(
-              () -> orRefuse(() -> leader.authorizer().handle(access, this, logged)));
     } else {
       leader.authorizer().handle(access, this, logged);
     }

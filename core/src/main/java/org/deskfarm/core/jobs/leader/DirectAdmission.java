@@ -1,5 +1,8 @@
 package org.deskfarm.core.jobs.leader;
 
+import org.deskfarm.format.wire.RecordedReads;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.core.quorum.log.Instalments;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -41,11 +44,12 @@ final class DirectAdmission {
 
   private static final int MOST_OBJECTS = 10_000;
 
-  /** Every seat has a part in confirming the leader, so queries that come thicker share a round. */
-  private static final long ROUND_MILLIS = 40;
+  /** A record costs every seat a sync, so queries that come thicker than this share one. */
+  private static final long ROUND_MILLIS = 100;
 
-  final DirectReads reads;
-  private final List<Runnable> nextRound = new ArrayList<>();
+  private record Asked(BeginDirect query, Call call) {}
+
+  private final List<Asked> nextRound = new ArrayList<>();
   private long roundAt = Long.MIN_VALUE / 2;
   private final JobTable jobs;
   private final PrincipalRegistry principals;
@@ -55,36 +59,74 @@ final class DirectAdmission {
     this.jobs = jobs;
     this.principals = principals;
     this.context = context;
-    reads = new DirectReads(context.loop, context.log);
+
   }
 
   void begin(BeginDirect query, Call call) {
     call.postpone();
-    nextRound.add(() -> answer(query, call));
+    nextRound.add(new Asked(query, call));
     if (nextRound.size() == 1) {
-      context.loop.after(
-          Math.max(0, roundAt + ROUND_MILLIS - context.now()),
-          () -> {
-            roundAt = context.now();
-            nextRound.forEach(context.log::read);
-            nextRound.clear();
-          });
+      context.loop.after(Math.max(0, roundAt + ROUND_MILLIS - context.now()), this::logRound);
     }
   }
 
-  private void answer(BeginDirect query, Call call) {
+  /**
+   * The record of the reads also confirms the leader, so each query is judged behind it. The look
+   * before it only keeps refused queries off the record.
+   */
+  private void logRound() {
+    roundAt = context.now();
+    var reads = RecordedReads.newBuilder();
+    List<Runnable> answers = new ArrayList<>();
+    for (Asked each : nextRound) {
+      boolean allowed = seemsAllowed(each);
+      if (allowed) {
+        each.query.getReadMap().keySet().stream()
+            .map(Paths::tidyPattern)
+            .distinct()
+            .forEach(path -> reads.addReadsBuilder().setWho(each.call.caller().name()).setPath(path));
+      }
+      answers.add(() -> answer(each, allowed));
+    }
+    nextRound.clear();
+    if (reads.getReadsCount() == 0) {
+      answers.forEach(context.log::read);
+      return;
+    }
+    Instalments.append(
+        context.log,
+        LogRecord.newBuilder().setTimeMillis(context.loop.wallClock()).setReads(reads).build(),
+        _ -> context.log.whenKept(() -> answers.forEach(Runnable::run)));
+  }
+
+  private boolean seemsAllowed(Asked asked) {
     try {
-      DirectPlaces.Builder places = call.guarded(() -> admit(query, call.caller()));
-      reads.note(
-          call.caller().name(),
-          query.getReadMap().keySet().stream().map(Paths::tidyPattern).distinct().toList(),
-          () -> call.answer(Reply.newBuilder().setJob(JobReply.newBuilder().setDirect(places))));
+      var _ = asked.call.guarded(() -> checked(asked.query, asked.call.caller()));
+      return true;
+    } catch (Refused refused) {
+      return false;
+    }
+  }
+
+  private void answer(Asked asked, boolean onRecord) {
+    Call call = asked.call;
+    try {
+      DirectPlaces.Builder places = call.guarded(() -> admit(asked.query, call.caller()));
+      if (!onRecord) {
+        throw new Refused(Reason.CHANGED, "its tables kept changing while it was being planned");
+      }
+      call.answer(Reply.newBuilder().setJob(JobReply.newBuilder().setDirect(places)));
     } catch (Refused refused) {
       call.answer(Reply.newBuilder().setRefusal(refused.toMessage()));
     }
   }
 
   private DirectPlaces.Builder admit(BeginDirect query, Identity user) {
+    String readers = String.join("\n", checked(query, user).readingUsers());
+    return places(Digests.of(readers), query.getObjectsList()).setCircle(circle(readers));
+  }
+
+  private Selection checked(BeginDirect query, Identity user) {
     if (query.getObjectsCount() > MOST_OBJECTS) {
       throw new Refused(Reason.INVALID, "a query of so many chunks must be a job");
     }
@@ -105,8 +147,7 @@ final class DirectAdmission {
               }
               pending.checkInput(path);
             });
-    String readers = String.join("\n", tables.readingUsers());
-    return places(Digests.of(readers), query.getObjectsList()).setCircle(circle(readers));
+    return tables;
   }
 
   private ByteString circle(String readers) {

@@ -68,6 +68,7 @@ public final class JobLeader implements SessionManager.Listener {
   private final JobQueries queries;
   private final QueryDriver driver;
   private final DirectAdmission direct;
+  private final QueryStatusView queryViews = new QueryStatusView();
   private final Waker waker;
   private final List<Held> held = new ArrayList<>();
 
@@ -149,10 +150,6 @@ public final class JobLeader implements SessionManager.Listener {
     chains.decide(decision);
   }
 
-  /** Runs the action once every direct query so far is on the record of reads. */
-  public void whenReadsAreLogged(Runnable action) {
-    direct.reads.whenLogged(action);
-  }
 
   /** Whether a job has yet to choose its input, so that changes of names must wait their turn. */
   public boolean anyWaiting() {
@@ -174,9 +171,10 @@ public final class JobLeader implements SessionManager.Listener {
     chains.startDue();
     retries.review(scheduler.memory.review() || scheduler.heldUpBySuspended());
     quotas.review();
-    direct.reads.tick();
+
     forecasts.tick();
     context.times.retain(jobs::unfinished);
+    queryViews.retain(jobs::unfinished);
     waker.tick();
     context.waveIsToCome = waker.waveIsToCome();
     context.wokenAhead = waker.wokeAhead();
@@ -316,7 +314,7 @@ public final class JobLeader implements SessionManager.Listener {
     LoggedQuery query = jobs.queries().running(history.id());
     JobStatus.Builder status =
         query != null
-            ? QueryStatusView.of(query, jobs.queries().runningStages(query), this::status)
+            ? queryViews.of(query, jobs.queries().runningStages(query), this::status)
             : run == null ? history.status().toBuilder() : JobStatusView.of(run, context);
     String putOff = query != null ? driver.obstacle(query.id()) : chains.obstacle(history.id());
     boolean idle =

@@ -1,5 +1,8 @@
 package org.deskfarm.core.jobs.leader;
 
+import java.util.Map;
+import java.util.function.LongPredicate;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Function;
 import org.deskfarm.core.jobs.state.JobHistory;
@@ -10,9 +13,14 @@ import org.deskfarm.format.wire.JobStatus;
 
 /** A running query's status: what the log says of its ended stages, with those that run. */
 final class QueryStatusView {
-  private QueryStatusView() {}
+  /** By query. While lost work is done again, its progress stays where it was last shown. */
+  private final Map<Long, Double> shown = new HashMap<>();
 
-  static JobStatus.Builder of(
+  void retain(LongPredicate running) {
+    shown.keySet().removeIf(query -> !running.test(query));
+  }
+
+  JobStatus.Builder of(
       LoggedQuery query, List<LoggedJob> stages, Function<JobHistory, JobStatus> current) {
     JobStatus.Builder status = query.history.status().toBuilder();
     double done = status.getQuery().getStagesDone();
@@ -32,7 +40,8 @@ final class QueryStatusView {
       }
     }
     // One more stage is always taken to be ahead, so no stage's start sets the progress back.
+    double progress = (done + running) / (done + (last ? 0 : running) + 1);
     return status.setProgress(
-        last ? (done + running) / (done + 1) : (done + running) / (done + running + 1));
+        query.plan().hasUnplanned() ? 0 : shown.merge(query.id(), progress, Math::max));
   }
 }
