@@ -23,6 +23,10 @@ The leader names it by a hash of their names and the issuer's key. That is a cap
 
 A circle has eight homes, by rendezvous hashing. A task goes to a holder of its input, but under 8 MB a home comes first, since fetching that much is quicker than starting a JVM.
 
+Members may send a worker any `SELECT`, so a test calls each of DuckDB's table functions after a fragment that holds a secret. Logging and profiling are locked.
+It found one leak: `duckdb_prepared_statements` showed the names of an earlier fragment's struct fields, from statements that were kept for their types. Those are now dropped.
+What remains is a hole in DuckDB itself, which could show a member others' statements, and tables that the member may read anyway.
+
 ## A table of many files
 
 The version that guards a submit was a hash of the whole listing, for which the leader derived every chunk's key. It is now made of the hashes that folders already keep.

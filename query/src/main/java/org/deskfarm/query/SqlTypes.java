@@ -37,6 +37,11 @@ public final class SqlTypes {
     return type.getKind() == Kind.STRUCT && type.getMembers(0).getName().isEmpty();
   }
 
+  public static boolean holdsStruct(SqlType type) {
+    return type.getKind() == Kind.STRUCT
+        || type.getMembersList().stream().anyMatch(each -> holdsStruct(each.getType()));
+  }
+
   static boolean holdsList(SqlType type) {
     return type.getKind() == Kind.LIST
         || type.getMembersList().stream().anyMatch(each -> holdsList(each.getType()));

@@ -112,6 +112,13 @@ public final class DuckDbDatabase implements TextDatabase {
                     .collect(joining(", ", "SELECT ", ""))));
   }
 
+  /** Any statement can list the models, and a struct's fields have names that a user chose. */
+  void dropModelsWithNames() {
+    if (models.keySet().stream().flatMap(List::stream).anyMatch(SqlTypes::holdsStruct)) {
+      dropModels();
+    }
+  }
+
   private void dropModels() {
     models.values().forEach(DuckDbStatement::close);
     models.clear();

@@ -52,6 +52,7 @@ public final class FragmentRunner implements AutoCloseable {
       throw e;
     } finally {
       function.clear();
+      database.dropModelsWithNames();
     }
   }
 

@@ -119,6 +119,44 @@ class FragmentRunnerTest {
         .isZero();
   }
 
+  /** Users with equal rights share a runner, and may send it any text. */
+  @Test
+  void noTableFunctionShowsAnythingOfAnEarlierFragment() throws IOException {
+    List<String> functions =
+        texts(
+            "SELECT DISTINCT function_name FROM duckdb_functions() WHERE function_type LIKE 'table%'");
+    assertThat(functions).contains("enable_logging", "duckdb_logs", "duckdb_prepared_statements");
+    List<String> shown = new ArrayList<>();
+    for (String function : functions) {
+      var struct = SqlType.newBuilder().setKind(Kind.STRUCT).addMembers(column("sesame", TEXT.getType()));
+      RUNNER.run(
+          SqlFragment.newBuilder()
+              .setSelect("SELECT {'sesame': 'sesame'} AS sesame")
+              .addColumns(column("sesame", struct.build()))
+              .build(),
+          false,
+          List.of(),
+          _ -> {});
+      try {
+        shown.addAll(texts("SELECT t::VARCHAR FROM " + function + "() t"));
+      } catch (DuckDbException refused) {
+        // It is locked, or wants arguments.
+      }
+    }
+    shown.addAll(texts("SELECT t::VARCHAR FROM duckdb_logs() t"));
+    assertThat(shown).isNotEmpty().filteredOn(row -> row.contains("sesame")).isEmpty();
+  }
+
+  private static List<String> texts(String select) throws IOException {
+    List<String> rows = new ArrayList<>();
+    RUNNER.run(
+        SqlFragment.newBuilder().setSelect(select).addColumns(TEXT).build(),
+        false,
+        List.of(),
+        block -> IntStream.range(0, block.rows()).mapToObj(block.columns().getFirst()::text).forEach(rows::add));
+    return rows;
+  }
+
   @Test
   void aWrongTypeDeepInsideIsRefused() {
     assertThatThrownBy(
