@@ -205,6 +205,8 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [Declared tables](declared-tables.md)
 - [Small queries are no jobs](direct-queries.md)
 - [Drivers connect as to PostgreSQL](postgres-protocol.md)
+- [A query that waits is planned by a task](late-plans.md)
+- [Parquet out, written by the peers](parquet-out.md)
 - [A query that doesn't fit starts again](sql-stepwise.md)
 - [Range joins, sorts, a window's busy key and long lists](sql-cliffs.md)
 - [SQL's front end: whose plan, and how much of the optimiser](sql-front-end.md)

@@ -33,4 +33,4 @@ The first run on real processes failed with 48 MB: a chunk of an intermediate pa
 
 - `lag`, `lead`, moving frames, `mad`, and percentiles under `ROLLUP` still need one task for a group. So do millions of rows that tie in a rank.
 - There are 4,096 lanes at most, which suits about 500 GB of the columns that are read.
-- `--after` still waits in the client. A job's output has no types until it has been read, so the leader would have to run a survey and then a planner as tasks.
+- `--after` waited in the client, until [a task could plan](late-plans.md).

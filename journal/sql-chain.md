@@ -16,7 +16,7 @@ And 50,000 small ones a day must not crowd out the night's job.
 | A lost intermediate | Redo its stage, and all that started after its commit | Failing: an exodus of 30% takes all three copies of one chunk in 40. Redoing only the lost task would be cheaper, but needs every stage's runs kept |
 | Rows that don't fit | Six bits of the hash with each row, and passes over the pieces | Blocks for each bucket, which makes them 16 times smaller |
 | An output | CSV with its schema | Blocks, which no script could read |
-| `--after` | The client waits, and then plans | Planning in a task, which would let the client leave. It isn't built |
+| `--after` | The client waits, and then plans | Planning in a task, which lets the client leave. [It was built later](late-plans.md), for `--detach` |
 
 A stage that runs again may break ties otherwise. With committed readers left standing, the simulator's query gave a wrong answer in five seeds of five.
 

@@ -77,7 +77,8 @@ final class DriversIT {
     try (var threads = Executors.newCachedThreadPool()) {
       CLIENTS.forEach(
           (name, script) ->
-              running.put(name, threads.submit(() -> AnalystTools.bash(folder, variables, script))));
+              running.put(
+                  name, threads.submit(() -> AnalystTools.bash(folder, variables, script))));
       try {
         Farm.eventually(
             "each is ready",

@@ -32,6 +32,9 @@ public final class Cutter {
   /** A query runs in one task if it reads no more than so many small tables' worth. */
   private static final int TINY_QUERY_TABLES = 8;
 
+  /** Half the chunks that a stage may broadcast, since a file may have several. */
+  private static final int MOST_BROADCAST_FILES = 10_000;
+
   private final QueryPlan plan;
   private final StageChain chain;
   private final NeededColumns needed;
@@ -82,6 +85,13 @@ public final class Cutter {
             && tables.stream().mapToLong(QueryTable::getRows).sum()
                 < asked.getSmallTableBytes() / Integer.BYTES;
     return tiny ? asked.toBuilder().setSmallTableBytes(Long.MAX_VALUE).build() : asked;
+  }
+
+  /** Whether a table of so many files is {@code QueryTable.scattered}. */
+  public static boolean isScattered(QueryPlan plan, int files) {
+    long scans =
+        plan.getNodesList().stream().filter(node -> node.hasScan() || node.hasReuse()).count();
+    return scans * files > MOST_BROADCAST_FILES;
   }
 
   /** About how many bytes of values its scans and series give. */

@@ -4,11 +4,13 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlFragment;
 import org.deskfarm.format.wire.SqlSource;
+import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SqlType.Kind;
 
 /** Fragments that a task makes of those that it was given. */
@@ -47,6 +49,20 @@ public final class Fragments {
         .addAllColumns(texts(texts))
         .addAllColumns(typed.stream().map(fragment::getColumns).toList())
         .build();
+  }
+
+  /** The same rows, with the columns at these places in these types. */
+  static SqlFragment cast(SqlFragment fragment, List<Map.Entry<Integer, SqlType>> casts) {
+    String items =
+        casts.stream()
+            .map(each -> "c" + each.getKey() + "::" + SqlTypes.spell(each.getValue()))
+            .collect(joining(", "));
+    SqlFragment.Builder cast =
+        fragment.toBuilder()
+            .setSelect("SELECT " + items + " FROM (" + fragment.getSelect() + ")" + alias(fragment))
+            .clearColumns();
+    casts.forEach(each -> cast.addColumnsBuilder().setType(each.getValue()));
+    return cast.build();
   }
 
   public static List<SqlColumn> texts(int columns) {

@@ -31,7 +31,7 @@ public final class StageSources {
             source ->
                 source.hasTable()
                     ? (double) source.getColumnsCount()
-                        / stage.getTables(source.getTable()).getColumnsCount()
+                        / Math.max(1, stage.getTables(source.getTable()).getColumnsCount())
                     : 1)
         .max()
         .orElse(1);

@@ -84,8 +84,17 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
-      description = "table, csv, json or arrow. Default: table on a terminal, and otherwise csv.")
-  private AnswerPrinter.@Nullable Format format;
+      description =
+          "table, csv, json or arrow. Default: table on a terminal, and otherwise csv. With"
+              + " --output: csv or parquet.")
+  private @Nullable Format format;
+
+  @Option(
+      names = "--partition-by",
+      split = ",",
+      paramLabel = "COLUMN",
+      description = "Give a Parquet output a folder for each value, such as year=2024.")
+  private List<String> partitionBy = new ArrayList<>();
 
   @Option(names = "--explain", description = "Show the query's stages, and run nothing.")
   private boolean explain;
@@ -112,6 +121,14 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
   /** Null until the answer begins. */
   private @Nullable AnswerPrinter printer;
 
+  private enum Format {
+    TABLE,
+    CSV,
+    JSON,
+    ARROW,
+    PARQUET
+  }
+
   /** A query may start with the two dashes of a comment. */
   static final class LeadingComments implements IParameterPreprocessor {
     @Override
@@ -127,8 +144,11 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
 
     require((query == null) != (file == null), "give either a query or -f FILE");
     require(
-        output.isEmpty() || format == null,
-        "--format is for an answer that is printed, and --output stores it");
+        output.isEmpty() || format == null || format == Format.CSV || format == Format.PARQUET,
+        "that --format is for an answer that is printed; --output stores csv or parquet");
+    require(format != Format.PARQUET || !output.isEmpty(), "--format parquet needs --output");
+    require(
+        partitionBy.isEmpty() || format == Format.PARQUET, "--partition-by needs --format parquet");
 
     options.checkReport(this, waiting);
     // Loading DuckDB takes as long as connecting does.
@@ -154,10 +174,7 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
     waiting.prepare();
     try (Cluster cluster = connect()) {
       return run(
-          cluster,
-          planner,
-          format == AnswerPrinter.Format.ARROW ? statement.withTypedAnswer() : statement,
-          job);
+          cluster, planner, format == Format.ARROW ? statement.withTypedAnswer() : statement, job);
     } catch (RefusedStatementException e) {
       throw new IOException(e.getMessage(), e);
     } catch (ExecutionException e) {
@@ -179,6 +196,12 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
   private SubmitJob job(String text, Map<String, String> values) {
     SubmitJob.Builder job = newJob(text);
     job.setOutput(output).getProgramBuilder().putAllParameters(values);
+    if (format == Format.PARQUET) {
+      job.getProgramBuilder()
+          .getQueryBuilder()
+          .getParquetBuilder()
+          .addAllPartitionBy(partitionBy.stream().map(String::strip).toList());
+    }
     checked(() -> splitting.applyTo(job.getProgramBuilder()));
     options.apply(this, job);
     cut.apply(this, job);
@@ -202,19 +225,11 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
                     .orElse("It needs no job."));
         return ExitStatus.DONE;
       }
-      // The plan depends on the columns that those jobs write.
-      for (long earlier : job.getAfterList()) {
-        JobStatus followed = cluster.jobs().status(earlier);
-        if (followed.getState() == JobState.RUNNING) {
-          terminal()
-              .message(
-                  "waiting for job "
-                      + earlier
-                      + "; the query is submitted only when that has committed, so keep this"
-                      + " command running");
-        }
-        var _ = cluster.jobs().await(followed, watch);
+      if (waitsOnCluster(cluster, planner.get(), statement, job)) {
+        JobStatus waits = cluster.queries().submitUnplanned(planner.get(), statement, job);
+        return waiting.follow(terminal(), cluster.jobs(), waits, true, "");
       }
+      awaitEarlier(cluster, job, watch);
       if (changes) {
         Optional<JobStatus> change =
             cluster.statements().submit(planner.get(), statement, job, watch);
@@ -236,6 +251,39 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
       throw e;
     }
     return waiting.follow(terminal(), cluster.jobs(), submitted, options.detaches(), "");
+  }
+
+  /** With a token it goes that way even if it needn't wait, so that a repeat is the same submit. */
+  private boolean waitsOnCluster(
+      Cluster cluster, QueryPlanner planner, Queries.Statement statement, SubmitJob job)
+      throws IOException, InterruptedException {
+    if (changes || !options.detaches() || planner.hasOpenPivot(statement.text())) {
+      return false;
+    }
+    for (long earlier : job.getAfterList()) {
+      if (!job.getToken().isEmpty()
+          || cluster.jobs().status(earlier).getState() == JobState.RUNNING) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The plan depends on the columns that those jobs write. */
+  private void awaitEarlier(Cluster cluster, SubmitJob job, JobWatch watch)
+      throws IOException, InterruptedException {
+    for (long earlier : job.getAfterList()) {
+      JobStatus followed = cluster.jobs().status(earlier);
+      if (followed.getState() == JobState.RUNNING) {
+        terminal()
+            .message(
+                "waiting for job "
+                    + earlier
+                    + "; the query is submitted only when that has committed, so keep this"
+                    + " command running");
+      }
+      var _ = cluster.jobs().await(followed, watch);
+    }
   }
 
   private final class Printing implements Queries.AnswerSink {
@@ -292,8 +340,7 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
 
   @SuppressWarnings("SystemConsoleNull") // From Java 25 it is null again without a terminal.
   private AnswerPrinter.Format chosenFormat() {
-    return Objects.requireNonNullElseGet(
-        format,
-        () -> System.console() == null ? AnswerPrinter.Format.CSV : AnswerPrinter.Format.TABLE);
+    Format usual = System.console() == null ? Format.CSV : Format.TABLE;
+    return AnswerPrinter.Format.valueOf(Objects.requireNonNullElse(format, usual).name());
   }
 }

@@ -33,12 +33,12 @@ import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.schema.ValueRange;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.ChunkIndex;
-import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.SkippedChunks;
 import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.query.FileFacts;
 import org.deskfarm.query.ScanConditions;
 import org.deskfarm.transfer.ObjectSlice;
 
@@ -121,11 +121,7 @@ final class ChunkSkipper {
       Function<NamedFile, FileBytes> contents) {
     this.outline = outline;
     table = outline.table;
-    int[] readable =
-        IntStream.range(0, table.fields().size())
-            .filter(field -> table.fields().get(field).column().getType() != ColumnType.UNSUPPORTED)
-            .toArray();
-    conditions = new ScanConditions(plan, place, readable);
+    conditions = new ScanConditions(plan, place, table.readableFields());
     this.lister = lister;
     this.fetcher = fetcher;
     this.contents = contents;

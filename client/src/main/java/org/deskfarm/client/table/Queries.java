@@ -16,6 +16,7 @@ import org.deskfarm.client.get.NotATable;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -27,10 +28,12 @@ import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TableDefinition;
 import org.deskfarm.query.Cutter;
 import org.deskfarm.query.Fragments;
 import org.deskfarm.sql.block.BlockStream;
 import org.deskfarm.sql.block.RowBlock;
+import org.deskfarm.sql.change.StoredViews;
 import org.deskfarm.sql.plan.QueryPlanner;
 import org.deskfarm.sql.plan.RefusedStatementException;
 
@@ -205,6 +208,36 @@ public final class Queries {
         requireRetryable(refused, tries);
       }
     }
+  }
+
+  /**
+   * Submits a SELECT that has an output, without looking at its tables. A task plans it once the
+   * jobs that it follows have committed. Its PIVOTs must list their values.
+   */
+  public JobStatus submitUnplanned(QueryPlanner planner, Statement statement, SubmitJob job)
+      throws IOException, InterruptedException {
+    var views = new ViewFinder(planner, tables::lookForView);
+    Map<String, TableDefinition> found = views.among(planner.paths(statement.text));
+    if (!found.isEmpty()) {
+      jobs.checkReadAtSubmit(job, List.copyOf(found.keySet()), "a query of a view");
+    }
+    String text = StoredViews.expand(statement.text, found);
+    QueryPlan.Builder plan =
+        planner
+            .unplanned(text, statement.parameters)
+            .mergeFrom(job.getProgram().getQuery())
+            .setLimits(statement.limits)
+            .setStatement(TaskException.shortened(statement.text, MOST_RECORDED_CHARACTERS));
+    plan.getUnplannedBuilder().setUnites(QueryDrafter.UNION.matcher(text).find());
+    SubmitJob.Builder query = job.toBuilder().putAllRead(views.versions());
+    for (QueryTable.Builder table : plan.getTablesBuilderList()) {
+      query.addInputs(table.getPath());
+      if (OptionsInForce.any(job.getProgram().getText())) {
+        table.setForOutputs(job.getProgram().getText());
+      }
+    }
+    query.getProgramBuilder().clearText().setQuery(plan);
+    return jobs.submit(query.build());
   }
 
   private SubmittedQuery submit(SubmitJob query) throws IOException, InterruptedException {

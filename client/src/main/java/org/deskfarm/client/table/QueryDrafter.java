@@ -33,24 +33,21 @@ import org.deskfarm.format.wire.TableDefinition;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.query.Cutter;
 import org.deskfarm.query.SqlTypes;
-import org.deskfarm.query.StoredColumns;
 import org.deskfarm.sql.change.ChangedTable;
 import org.deskfarm.sql.change.StoredViews;
-import org.deskfarm.sql.plan.DoubtfulColumns;
 import org.deskfarm.sql.plan.FileNames;
 import org.deskfarm.sql.plan.QueryPlanner;
 import org.deskfarm.sql.plan.QueryTables;
+import org.deskfarm.sql.plan.StoredAnswers;
 
 /**
  * Makes submits of statements. It describes each table once, so its queries all see the same files,
  * or are refused as CHANGED.
  */
 final class QueryDrafter {
-  /** Half the chunks that a stage may broadcast, since a file may have several. */
-  private static final int MOST_BROADCAST_FILES = 10_000;
 
   /** A false match only has some answers read once more. */
-  private static final Pattern UNION = Pattern.compile("(?i)\\b(UNION|INTERSECT|EXCEPT)\\b");
+  static final Pattern UNION = Pattern.compile("(?i)\\b(UNION|INTERSECT|EXCEPT)\\b");
 
   private final Tables tables;
   private final RecentTables recent;
@@ -130,9 +127,8 @@ final class QueryDrafter {
             path -> known(path).table,
             Cutter.limitsFor(read.stream().map(each -> each.table).toList(), statement.limits()));
     if (!job.getOutput().isEmpty() && job.getShippedCount() == 0) {
-      DoubtfulColumns.refuseStoring(plan);
       try {
-        var _ = StoredColumns.of(plan);
+        plan = StoredAnswers.checked(plan, job.getProgram().getQuery());
       } catch (IllegalArgumentException e) {
         throw new NotATable(String.valueOf(e.getMessage()), e);
       }
@@ -144,8 +140,7 @@ final class QueryDrafter {
             .setQuery(plan)
             .getQueryBuilder()
             .setTypedAnswer(statement.typed());
-    long scans =
-        plan.getNodesList().stream().filter(node -> node.hasScan() || node.hasReuse()).count();
+
     skippers.clear();
     try (RangeReader chunks = store.rangeReader()) {
       for (int place = 0; place < read.size(); place++) {
@@ -165,7 +160,7 @@ final class QueryDrafter {
             .getTablesBuilder(place)
             .clearDoubts()
             .setSkippedBytes(skipper.skippedBytes())
-            .setScattered(scans * each.outline.table.files().size() > MOST_BROADCAST_FILES);
+            .setScattered(Cutter.isScattered(plan, each.outline.table.files().size()));
       }
     }
     return query.build();

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -19,8 +18,6 @@ import org.deskfarm.client.Names;
 import org.deskfarm.client.Store;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.schema.TableSchema;
-import org.deskfarm.format.wire.FileSummary;
-import org.deskfarm.format.wire.FileVerdict;
 import org.deskfarm.format.wire.FoundSchema;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -34,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 record SurveyJob(Names names, Store store, Jobs jobs, int priority) {
   /** With more files the job reads all of the path, since a submit must be small. */
   static final int MOST_NAMED = 100;
-
-  /** One task must see all of a file to find its totals, and has it on its disk meanwhile. */
-  static final long WHOLE_FILE_BYTES = 4_000_000_000L;
 
   /**
    * Gives the schemas by their paths, but none for a file that only a reader of all of it can
@@ -54,13 +48,12 @@ record SurveyJob(Names names, Store store, Jobs jobs, int priority) {
                     : files.stream().map(NamedFile::getPath).toList())
             .putRead(path, version)
             .setCurrentInput(true)
-            .setWholeFileBytes(WHOLE_FILE_BYTES)
+            .setWholeFileBytes(Judgements.WHOLE_FILE_BYTES)
             .setOutput(output)
             .setPriority(priority)
             .setReducers(0);
-    // A task reports only between files.
     job.getProgramBuilder()
-        .setTimeoutMillis(Duration.ofHours(1).toMillis())
+        .setTimeoutMillis(Judgements.SURVEY_TIMEOUT.toMillis())
         .setSurvey(true)
         .setText(options)
         .setRecords(RecordKind.CSV_ROWS);
@@ -95,7 +88,7 @@ record SurveyJob(Names names, Store store, Jobs jobs, int priority) {
   /** Its put may have missed a total, which no split can show, and no one task can read it all. */
   static boolean cannotJudge(NamedFile file) {
     return Judgements.hasOutdatedVerdict(file.getManifest())
-        && TableSchema.asRead(file).getSize() > WHOLE_FILE_BYTES;
+        && TableSchema.asRead(file).getSize() > Judgements.WHOLE_FILE_BYTES;
   }
 
   /** A job with no reducers keeps the order of its input. */
@@ -111,8 +104,8 @@ record SurveyJob(Names names, Store store, Jobs jobs, int priority) {
           splits.add(next);
         }
         NamedFile file = wanted.get(path);
-        if (file != null && !needsWholeReading(file, splits)) {
-          found.put(path, join(file, splits));
+        if (file != null && !Judgements.needsWholeReading(file, splits)) {
+          found.put(path, Judgements.joined(file, splits));
         }
       }
     }
@@ -122,20 +115,5 @@ record SurveyJob(Names names, Store store, Jobs jobs, int priority) {
   private static @Nullable FoundSchema next(BufferedReader in) throws IOException {
     String line = in.readLine();
     return line == null ? null : FoundSchema.parseFrom(Base64.getDecoder().decode(line));
-  }
-
-  private static boolean needsWholeReading(NamedFile file, List<FoundSchema> splits) {
-    return splits.size() > 1 && Judgements.hasOutdatedVerdict(file.getManifest());
-  }
-
-  private static FoundSchema join(NamedFile file, List<FoundSchema> splits) {
-    FoundSchema.Builder joined = TableSchema.ofSplits(splits).toBuilder();
-    FileSummary.Builder summary = joined.getSummaryBuilder().setJudge(Judgements.VERSION);
-    FileVerdict ofPut = file.getManifest().getSummary().getVerdict();
-    if (splits.size() > 1 && ofPut.getDelimiter() != 0) {
-      // Its put saw all the rows.
-      summary.setVerdict(ofPut);
-    }
-    return joined.build();
   }
 }

@@ -26,11 +26,9 @@ public record TableDescription(
   /** The table, if each of its rows is a record. */
   public TableSchema table() throws NotATable {
     TableSchema table = withAnyTotals();
-    for (TableSchema.TableFile file : table.files()) {
-      String doubt = FileSchema.doubtOfRows(file.summary().getVerdict());
-      if (doubt != null) {
-        throw new NotATable(file.file().getPath() + ", " + doubt);
-      }
+    String doubt = FileSchema.doubtOfRows(table);
+    if (doubt != null) {
+      throw new NotATable(doubt);
     }
     return table;
   }

@@ -13,6 +13,7 @@ import org.deskfarm.format.schema.ChunkRuns;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.schema.ValueRange;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.query.FileFacts;
 import org.deskfarm.query.RowFacts;
 import org.deskfarm.query.ScanConditions;
 

@@ -31,6 +31,7 @@ import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.ColumnType;
+import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.FoundSchema;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
@@ -86,6 +87,19 @@ public final class Tables {
       String path, TextOptions forOutputs, Predicate<NamedFile> wanted, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
     return describe(path, true, forOutputs, wanted, watcher);
+  }
+
+  /** Throws {@link ViewFound} if it is a view. A job may yet write it, or make a table of it. */
+  void lookForView(String path) throws IOException, InterruptedException {
+    try {
+      if (names.find(path).stream().anyMatch(Entry::getView)) {
+        var _ = InputFiles.of(names.outline(path));
+      }
+    } catch (Refused refused) {
+      if (refused.reason() != Refusal.Reason.NOT_FOUND) {
+        throw refused;
+      }
+    }
   }
 
   /** Whether a description still holds. It is refused as describing it afresh would be. */

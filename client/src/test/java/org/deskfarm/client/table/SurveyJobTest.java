@@ -46,7 +46,7 @@ class SurveyJobTest {
         NamedFile.newBuilder()
             .setPath("/t")
             .setManifest(
-                Manifest.newBuilder().setSize(SurveyJob.WHOLE_FILE_BYTES + 1).setSummary(summary))
+                Manifest.newBuilder().setSize(Judgements.WHOLE_FILE_BYTES + 1).setSummary(summary))
             .build();
 
     assertThat(SurveyJob.join(List.of(file), Files.write(folder.resolve("lines"), lines)))

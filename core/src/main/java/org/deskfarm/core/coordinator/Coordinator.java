@@ -297,6 +297,7 @@ public final class Coordinator implements Replica {
 
   private Reply.Builder changeQuarantine(QuarantineChange change) {
     if (quarantine.apply(change, time)) {
+      jobs.queries().failPlannedBy(change.getPeer(), time);
       jobs.discardWorkOf(change.getPeer());
       jobs.doubt(quarantine.mayHaveWorkedOn(change.getPeer()), change.getPeer());
     }

@@ -50,15 +50,15 @@ final class ColumnRanges {
         .toList();
   }
 
-  /** Takes just those columns, in their own types. */
-  void add(List<BlockColumn> typed) {
+  /** Takes some rows of just those columns, in their own types. */
+  void add(List<BlockColumn> typed, int from, int to) {
     for (int at = 0; at < typed.size(); at++) {
       BlockColumn column = typed.get(at);
       boolean real = columns.get(ranged.get(at)).getType() == ColumnType.DOUBLE;
       boolean wide = column.layout == BlockColumn.Layout.WIDE;
       long low = least[at];
       long high = greatest[at];
-      for (int row = 0; row < column.count; row++) {
+      for (int row = from; row < to; row++) {
         if (column.nulls[row] == 0) {
           long value = real ? inOrder(column.low[row]) : column.low[row];
           low = Math.min(low, value);

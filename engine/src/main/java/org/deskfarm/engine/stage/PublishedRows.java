@@ -5,6 +5,7 @@ import org.deskfarm.format.wire.SqlFragment;
 import org.deskfarm.format.wire.StageProgram;
 import org.deskfarm.format.wire.TypedColumn;
 import org.deskfarm.format.wire.Workload;
+import org.deskfarm.query.PartitionedOutput;
 import org.deskfarm.query.StoredColumns;
 
 /** How the answer of a query with an output gets from its last fragment into files. */
@@ -20,10 +21,16 @@ final class PublishedRows {
   /** Gives the blocks that the {@link #sink} takes. */
   SqlFragment feeding(SqlFragment fragment) {
     List<TypedColumn> columns = columns();
+    if (stage.hasParquet()) {
+      return PartitionedOutput.feeding(fragment, columns, stage.getParquet());
+    }
     return RangedPart.feeding(fragment, columns, columns.size() + (stage.hasChange() ? 1 : 0));
   }
 
   BlockSink sink(Workload workload) {
+    if (stage.hasParquet()) {
+      return new ParquetSink(workload, columns(), stage.getParquet());
+    }
     return stage.hasChange()
         ? new ChangeSink(workload, feeding(last).getColumnsList())
         : new RangedPart(workload, columns(), last.getColumnsCount());

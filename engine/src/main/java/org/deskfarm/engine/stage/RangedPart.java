@@ -47,7 +47,7 @@ final class RangedPart implements BlockSink {
   public void add(int map, RowBlock block) throws IOException {
     List<BlockColumn> all = block.columns();
     part.add(map, new RowBlock(all.subList(0, texts)));
-    ranges.add(all.subList(all.size() - ranged, all.size()));
+    ranges.add(all.subList(all.size() - ranged, all.size()), 0, block.rows());
     rows += block.rows();
     bytes += all.stream().limit(texts).mapToLong(column -> column.textBytes + column.count).sum();
   }

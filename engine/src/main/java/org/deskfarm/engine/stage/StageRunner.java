@@ -7,6 +7,7 @@ import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.function.Interpreter;
 import org.deskfarm.format.object.ExtentFiles;
+import org.deskfarm.format.wire.SqlProgram;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
@@ -32,6 +33,15 @@ public final class StageRunner {
   /** With an interpreter, the task's rows go through its function. */
   public TaskOutput run(Workload workload, TaskContext context, @Nullable Interpreter python)
       throws IOException {
+    SqlProgram.Step step = workload.getTask().getProgram().getStage().getSql().getStep();
+    if (step != SqlProgram.Step.ROWS) {
+      context.start();
+      try (var files = new ExtentFiles()) {
+        return step == SqlProgram.Step.SURVEY
+            ? PlanningTask.survey(workload, context)
+            : PlanningTask.plan(workload, context, files, library());
+      }
+    }
     long cap = workload.getTask().getProgram().getMemoryBytes();
     FragmentRunner kept = idle.poll();
     FragmentRunner runner =

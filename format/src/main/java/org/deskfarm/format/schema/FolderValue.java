@@ -13,6 +13,7 @@ import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -37,6 +38,7 @@ public record FolderValue(String name, @Nullable String text, boolean escaped) {
   private static final Pattern WHOLE = Pattern.compile("0|-?[1-9]\\d{0,18}");
   private static final Pattern MOMENT =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d([ T]\\d\\d:\\d\\d:\\d\\d(\\.\\d{1,6})?)?");
+  private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
   private static final int DATE_LENGTH = "2024-05-07".length();
 
   /** Those of a file's path that the file has no column for, in the order of their names. */
@@ -66,6 +68,13 @@ public record FolderValue(String name, @Nullable String text, boolean escaped) {
             value ->
                 ColumnNames.withoutLayout(value.name).equals(ColumnNames.withoutLayout(column)))
         .findFirst();
+  }
+
+  /** The folder's name for a value, or for NULL. All the readers above take it back as it was. */
+  public static String folderFor(String column, @Nullable String text) {
+    // A name that starts with one of these is hidden.
+    String name = encoded(column, column.startsWith("_") || column.startsWith("."));
+    return name + "=" + (text == null ? HIVE_NULL : encoded(text, isNull(text)));
   }
 
   /** Empty for NULL. */
@@ -121,7 +130,19 @@ public record FolderValue(String name, @Nullable String text, boolean escaped) {
   }
 
   private static boolean isNull(String written) {
-    return written.equalsIgnoreCase("NULL") || written.equals("__HIVE_DEFAULT_PARTITION__");
+    return written.equalsIgnoreCase("NULL") || written.equals(HIVE_NULL);
+  }
+
+  private static String encoded(String text, boolean withFirst) {
+    var encoded = new StringBuilder();
+    for (byte each : text.getBytes(UTF_8)) {
+      boolean plain = each > 0 && (Character.isLetterOrDigit(each) || "-_.".indexOf(each) >= 0);
+      encoded.append(
+          plain && !(withFirst && encoded.isEmpty())
+              ? Character.toString(each)
+              : "%" + HexFormat.of().withUpperCase().toHexDigits(each));
+    }
+    return encoded.toString();
   }
 
   private static String decoded(String written) {

@@ -1,11 +1,13 @@
 package org.deskfarm.format.schema;
 
+import java.time.Duration;
 import java.util.List;
 import org.deskfarm.format.wire.FileSummary;
 import org.deskfarm.format.wire.FileVerdict;
 import org.deskfarm.format.wire.FoundSchema;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.ManifestOrBuilder;
+import org.deskfarm.format.wire.NamedFile;
 
 /**
  * A stored schema is a cache of what some rules made of a file. It holds only for those rules.
@@ -17,6 +19,12 @@ public final class Judgements {
 
   /** A map judges a file of one chunk and up to this size itself, if its verdict is outdated. */
   public static final long MOST_RENEWED_BYTES = 4_000_000;
+
+  /** One task must see all of a file to find its totals, and has it on its disk meanwhile. */
+  public static final long WHOLE_FILE_BYTES = 4_000_000_000L;
+
+  /** Such a task reports only between files. */
+  public static final Duration SURVEY_TIMEOUT = Duration.ofHours(1);
 
   private Judgements() {}
 
@@ -62,6 +70,23 @@ public final class Judgements {
       revised.getUnpackedBuilder().setSummary(summary);
     }
     return revised.build();
+  }
+
+  /** Whether what a survey found in a file's splits can't stand for the whole. */
+  public static boolean needsWholeReading(NamedFile file, List<FoundSchema> splits) {
+    return splits.size() > 1 && hasOutdatedVerdict(file.getManifest());
+  }
+
+  /** Otherwise, the file's schema. */
+  public static FoundSchema joined(NamedFile file, List<FoundSchema> splits) {
+    FoundSchema.Builder joined = TableSchema.ofSplits(splits).toBuilder();
+    FileSummary.Builder summary = joined.getSummaryBuilder().setJudge(VERSION);
+    FileVerdict ofPut = file.getManifest().getSummary().getVerdict();
+    if (splits.size() > 1 && ofPut.getDelimiter() != 0) {
+      // Its put saw all the rows.
+      summary.setVerdict(ofPut);
+    }
+    return joined.build();
   }
 
   /** Only a put makes indexes, so a revised schema doesn't renew them. */

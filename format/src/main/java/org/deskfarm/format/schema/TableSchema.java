@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.wire.ColumnList;
 import org.deskfarm.format.wire.ColumnType;
@@ -153,6 +154,13 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
       folder.add(each.file.getPath(), each.names(), each.summary().getRows() > 0);
     }
     return folder;
+  }
+
+  /** The places of those that are a query's columns. */
+  public int[] readableFields() {
+    return IntStream.range(0, fields.size())
+        .filter(field -> fields.get(field).column().getType() != ColumnType.UNSUPPORTED)
+        .toArray();
   }
 
   public long rows() {

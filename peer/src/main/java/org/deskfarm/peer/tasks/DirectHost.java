@@ -118,7 +118,7 @@ public final class DirectHost implements TransferServer.QueryHost {
         .setRecords(RecordKind.CSV_ROWS)
         .setMemoryBytes(MEMORY_BYTES)
         .getStageBuilder()
-        .setSql(asked.getProgram().getStage().getSql())
+        .setSql(asked.getProgram().getStage().getSql().toBuilder().clearStep())
         .addAllTables(asked.getProgram().getStage().getTablesList());
     asked
         .getShippedList()

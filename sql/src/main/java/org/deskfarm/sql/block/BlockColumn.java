@@ -93,7 +93,10 @@ public final class BlockColumn {
   }
 
   public void addText(String value) {
-    byte[] bytes = value.getBytes(UTF_8);
+    addBytes(value.getBytes(UTF_8));
+  }
+
+  public void addBytes(byte[] bytes) {
     int at = count;
     resize(at + 1);
     nulls[at] = 0;

@@ -293,6 +293,20 @@ public final class QueryPlanner implements AutoCloseable {
     return listed;
   }
 
+  /** For a query that a task is to plan later. Its PIVOTs must list their values. */
+  public synchronized QueryPlan.Builder unplanned(
+      String statement, Map<String, PlanExpression> parameters) {
+    ParsedStatement parsed = parse(statement);
+    requireValues(parsed.parameters(), parameters.keySet());
+    QueryPlan.Builder plan = withTables(parsed, _ -> QueryTable.getDefaultInstance());
+    plan.getUnplannedBuilder().setStatement(statement).putAllParameters(parameters);
+    return plan.setStatementDigest(digest(statement));
+  }
+
+  public boolean hasOpenPivot(String statement) {
+    return openPivot(statement).isPresent();
+  }
+
   private Optional<OpenPivot> openPivot(String statement) {
     try {
       if (statement.toLowerCase(Locale.ROOT).contains("pivot")) {
@@ -363,9 +377,14 @@ public final class QueryPlanner implements AutoCloseable {
   }
 
   private void bind(List<String> wanted, Map<String, PlanExpression> given) {
+    requireValues(wanted, given.keySet());
+    given.forEach((written, value) -> setVariable(written.toLowerCase(Locale.ROOT), value));
+  }
+
+  private static void requireValues(List<String> wanted, Set<String> given) {
     List<String> missing = new ArrayList<>(wanted);
     given.forEach(
-        (written, value) -> {
+        written -> {
           String name = written.toLowerCase(Locale.ROOT);
           if (!missing.remove(name)) {
             throw new RefusedStatementException(
@@ -373,7 +392,6 @@ public final class QueryPlanner implements AutoCloseable {
                     ? "$" + name + " has two values."
                     : "The statement has no $" + written + ".");
           }
-          setVariable(name, value);
         });
     if (!missing.isEmpty()) {
       throw new RefusedStatementException("$" + missing.getFirst() + " has no value.");

@@ -124,11 +124,13 @@ class FragmentRunnerTest {
   void noTableFunctionShowsAnythingOfAnEarlierFragment() throws IOException {
     List<String> functions =
         texts(
-            "SELECT DISTINCT function_name FROM duckdb_functions() WHERE function_type LIKE 'table%'");
+            "SELECT DISTINCT function_name FROM duckdb_functions() WHERE function_type LIKE"
+                + " 'table%'");
     assertThat(functions).contains("enable_logging", "duckdb_logs", "duckdb_prepared_statements");
     List<String> shown = new ArrayList<>();
     for (String function : functions) {
-      var struct = SqlType.newBuilder().setKind(Kind.STRUCT).addMembers(column("sesame", TEXT.getType()));
+      var struct =
+          SqlType.newBuilder().setKind(Kind.STRUCT).addMembers(column("sesame", TEXT.getType()));
       RUNNER.run(
           SqlFragment.newBuilder()
               .setSelect("SELECT {'sesame': 'sesame'} AS sesame")
@@ -153,7 +155,10 @@ class FragmentRunnerTest {
         SqlFragment.newBuilder().setSelect(select).addColumns(TEXT).build(),
         false,
         List.of(),
-        block -> IntStream.range(0, block.rows()).mapToObj(block.columns().getFirst()::text).forEach(rows::add));
+        block ->
+            IntStream.range(0, block.rows())
+                .mapToObj(block.columns().getFirst()::text)
+                .forEach(rows::add));
     return rows;
   }
 

@@ -37,6 +37,7 @@ import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.PrincipalSet;
+import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.ReusePlan;
@@ -163,7 +164,10 @@ public final class Admission {
     Selection.Input input =
         select(job, waiting.history().submitter(), waiting.history().view().getSubmittedMillis());
     Admitted.Builder admitted = choose(job, input).clearInputReaders().addAllInputReaders(readers);
-    return size(job, waiting.history().submitter(), admitted, input.files(), slots);
+    Identity user = waiting.history().submitter();
+    return job.getProgram().hasQuery()
+        ? withTables(job, job.toBuilder(), user, admitted, input, slots)
+        : size(job, user, admitted, input.files(), slots);
   }
 
   /**
@@ -223,12 +227,14 @@ public final class Admission {
     }
     TableChanges.check(job, storage);
     if (job.getProgram().hasQuery()) {
-      return submission.setAdmitted(
-          withTables(job, submission.getJobBuilder(), user, admitted, input, slots));
+      checkQuery(job, input == null);
     }
     if (input == null) {
       checkRoom(2 * Footprint.ofMessage(job.getSerializedSize()), 0, slots);
       return submission.setDeferred(admitted);
+    } else if (job.getProgram().hasQuery()) {
+      return submission.setAdmitted(
+          withTables(job, submission.getJobBuilder(), user, admitted, input, slots));
     }
     return submission.setAdmitted(size(job, user, admitted, input.files(), slots));
   }
@@ -237,21 +243,30 @@ public final class Admission {
     return job.getProgram().hasQuery() && job.getOutput().isEmpty();
   }
 
-  /** A query's plan is for the tables as its client saw them, so it can't wait for others. */
+  /** A client's plan is for the tables as it saw them, so only a query that has none can wait. */
+  private static void checkQuery(SubmitJob query, boolean waits) {
+    QueryPlan plan = query.getProgram().getQuery();
+    if (waits && !plan.hasUnplanned()) {
+      throw new Refused(Reason.INVALID, "a planned query can follow only jobs that have committed");
+    } else if (query.getInputsCount() != plan.getTablesCount()) {
+      throw new Refused(Reason.INVALID, "a query reads just the tables of its plan");
+    } else if (plan.hasUnplanned()
+        && (onlyAnswers(query)
+            || plan.hasChange()
+            || query.getShippedCount() + query.getSkippedCount() > 0)) {
+      throw new Refused(Reason.INVALID, "only a SELECT with an output can be left unplanned");
+    }
+    FunctionCalls.check(query);
+    within("a query's tables", query.getInputsCount(), 0, MAX_TABLES);
+  }
+
   private Admitted.Builder withTables(
       SubmitJob query,
       SubmitJob.Builder logged,
       Identity user,
       Admitted.Builder admitted,
-      Selection.@Nullable Input input,
+      Selection.Input input,
       int slots) {
-    if (input == null) {
-      throw new Refused(Reason.INVALID, "a query can follow only jobs that have committed");
-    } else if (query.getInputsCount() != query.getProgram().getQuery().getTablesCount()) {
-      throw new Refused(Reason.INVALID, "a query reads just the tables of its plan");
-    }
-    FunctionCalls.check(query);
-    within("a query's tables", query.getInputsCount(), 0, MAX_TABLES);
     long bytes = 2 * Footprint.ofMessage(query.getSerializedSize());
     var rescans = new Rescans();
     rescans.allow(input.files());

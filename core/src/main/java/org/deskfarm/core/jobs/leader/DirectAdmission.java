@@ -1,8 +1,5 @@
 package org.deskfarm.core.jobs.leader;
 
-import org.deskfarm.format.wire.RecordedReads;
-import org.deskfarm.format.wire.LogRecord;
-import org.deskfarm.core.quorum.log.Instalments;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -20,6 +17,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.state.JobTable;
+import org.deskfarm.core.quorum.log.Instalments;
 import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.store.state.Paths;
@@ -30,6 +28,8 @@ import org.deskfarm.format.wire.BeginDirect;
 import org.deskfarm.format.wire.DirectPlaces;
 import org.deskfarm.format.wire.JobReply;
 import org.deskfarm.format.wire.Location;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.RecordedReads;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.SubmitJob;
@@ -59,7 +59,6 @@ final class DirectAdmission {
     this.jobs = jobs;
     this.principals = principals;
     this.context = context;
-
   }
 
   void begin(BeginDirect query, Call call) {
@@ -84,7 +83,8 @@ final class DirectAdmission {
         each.query.getReadMap().keySet().stream()
             .map(Paths::tidyPattern)
             .distinct()
-            .forEach(path -> reads.addReadsBuilder().setWho(each.call.caller().name()).setPath(path));
+            .forEach(
+                path -> reads.addReadsBuilder().setWho(each.call.caller().name()).setPath(path));
       }
       answers.add(() -> answer(each, allowed));
     }

@@ -150,7 +150,6 @@ public final class JobLeader implements SessionManager.Listener {
     chains.decide(decision);
   }
 
-
   /** Whether a job has yet to choose its input, so that changes of names must wait their turn. */
   public boolean anyWaiting() {
     return !jobs.waiting().isEmpty();

@@ -14,6 +14,7 @@ import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.schedule.Scheduler;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.jobs.state.JobWeight;
+import org.deskfarm.core.jobs.state.LatePlans;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.LoggedQueries;
 import org.deskfarm.core.jobs.state.LoggedQuery;
@@ -161,7 +162,10 @@ final class QueryDriver {
     Set<Integer> started =
         query.stages().values().stream().map(StageImage::getNumber).collect(Collectors.toSet());
     try {
-      for (QueryStage stage : Cutter.ready(query.plan(), query.committed())) {
+      for (QueryStage stage :
+          query.plan().hasUnplanned()
+              ? LatePlans.ready(query)
+              : Cutter.ready(query.plan(), query.committed())) {
         if (!started.contains(stage.getNumber())
             && running.size() + starts.getStagesCount() < MOST_STAGES_AT_ONCE
             && runningBytes + addedBytes < MOST_BYTES_AT_ONCE) {

@@ -1,10 +1,10 @@
 package org.deskfarm.core.jobs.leader;
 
-import java.util.Map;
-import java.util.function.LongPredicate;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.deskfarm.core.jobs.state.JobHistory;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.LoggedQuery;

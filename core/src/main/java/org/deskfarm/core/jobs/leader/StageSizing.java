@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.SqlProgram;
 import org.deskfarm.format.wire.SqlSource;
 import org.deskfarm.format.wire.StageStart;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.query.PartitionedOutput;
 import org.deskfarm.query.StageSources;
 import org.deskfarm.query.StoredColumns;
 
@@ -62,7 +63,7 @@ final class StageSizing {
         && program.getAnswer()
         && !asked.getOutput().isEmpty()
         && asked.getShippedCount() == 0) {
-      var _ = StoredColumns.of(query.plan());
+      var _ = PartitionedOutput.places(StoredColumns.of(query.plan()), query.plan().getParquet());
     }
     long bytes = StageSpecs.scannedBytes(query, program);
     int maps = asked.getMaps() > 0 ? asked.getMaps() : mapsOfFewRows(query, program, bytes, slots);
@@ -133,7 +134,7 @@ final class StageSizing {
     }
     QueryTable table = query.plan().getTables(source.getTable());
     return (table.getBytes() - table.getSkippedBytes())
-        / table.getColumnsCount()
+        / Math.max(1, table.getColumnsCount())
         * source.getColumnsCount();
   }
 }

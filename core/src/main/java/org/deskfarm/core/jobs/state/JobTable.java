@@ -361,8 +361,14 @@ public final class JobTable {
       case START -> {
         JobStart start = record.getStart();
         FileList input = find(start.getAdmitted(), job.history().submitter());
+        List<FileList> tables =
+            start.getAdmitted().getTablesList().stream().map(this::find).toList();
         waiting.remove(job.history().id());
-        start(job.history(), job.spec(), start.getAdmitted(), input, start.getLeader(), time);
+        if (job.spec().getProgram().hasQuery()) {
+          queries.start(job.history(), job.spec(), start.getAdmitted(), tables, time);
+        } else {
+          start(job.history(), job.spec(), start.getAdmitted(), input, start.getLeader(), time);
+        }
       }
       case PRIORITY -> {
         job.history().setPriority(record.getPriority());

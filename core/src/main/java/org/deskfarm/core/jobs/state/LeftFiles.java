@@ -35,28 +35,31 @@ final class LeftFiles {
     return files;
   }
 
-  /** Why they can't all have their names, which are only the word of the job's code; or null. */
   static @Nullable String flaw(SubmitJob spec, List<Winner> winners) {
-    List<NamedFile> files = of(spec, winners);
+    return flaw(spec.getOutput(), of(spec, winners), "kept file");
+  }
+
+  /** Why some files can't all have their names, which are only the word of tasks; or null. */
+  static @Nullable String flaw(String output, List<NamedFile> files, String kind) {
     if (files.size() > Paths.FILES_PER_PUT) {
       return "its tasks kept over " + Paths.FILES_PER_PUT + " files";
     }
     Set<String> paths = new HashSet<>();
     Set<String> folders = new HashSet<>();
     for (NamedFile file : files) {
-      String path = Paths.join(spec.getOutput(), file.getPath());
+      String path = Paths.join(output, file.getPath());
       try {
         if (!Paths.tidy(path).equals(path) || !paths.add(path)) {
-          return "a kept file can't be called " + path;
+          return "a " + kind + " can't be called " + path;
         }
       } catch (Refused refused) {
-        return "a kept file can't be called " + refused.toMessage().getMessage();
+        return "a " + kind + " can't be called " + refused.toMessage().getMessage();
       }
       for (String above = Paths.parent(path); folders.add(above); ) {
         above = Paths.parent(above);
       }
     }
-    return paths.stream().anyMatch(folders::contains) ? "a kept file has a folder's name" : null;
+    return paths.stream().anyMatch(folders::contains) ? "a " + kind + " has a folder's name" : null;
   }
 
   private static String folderOf(TaskName task) {

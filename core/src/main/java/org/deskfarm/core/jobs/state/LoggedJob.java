@@ -357,6 +357,8 @@ public final class LoggedJob {
     ChangeOutput change = ChangeOutput.of(this, storage);
     if (change != null) {
       return change.flaw();
+    } else if (writesParquet()) {
+      return PartitionFiles.flaw(spec, winners.parts());
     }
     return agreement.conclude(
         IntStream.range(0, splits.files().count()).mapToObj(splits.files()::path).iterator());
@@ -369,18 +371,29 @@ public final class LoggedJob {
     }
     TextOptions reading = outputReading();
     List<NamedFile> files = new ArrayList<>();
-    List<List<Winner>> parts = winners.files();
-    // Readers go by the order of names, so all the numbers have one width.
-    String format = "part-%0" + Math.max(5, String.valueOf(parts.size() - 1).length()) + "d%s";
-    for (List<Winner> part : parts) {
-      String name = String.format(Locale.ROOT, format, files.size(), spec.getPartSuffix());
-      files.add(file(name, part, reading));
+    if (writesParquet()) {
+      files.addAll(PartitionFiles.of(spec, winners.parts()));
+    } else {
+      List<List<Winner>> parts = winners.files();
+      for (List<Winner> part : parts) {
+        files.add(file(partName(files.size(), parts.size(), spec.getPartSuffix()), part, reading));
+      }
     }
     if (keepsFiles()) {
       files.addAll(LeftFiles.of(spec, winners.published()));
     }
     files.add(file("_SUCCESS", List.of(), reading));
     return files;
+  }
+
+  /** Readers go by the order of names, so all the numbers have one width. */
+  static String partName(int number, int parts, String suffix) {
+    int width = Math.max(5, String.valueOf(parts - 1).length());
+    return String.format(Locale.ROOT, "part-%0" + width + "d%s", number, suffix);
+  }
+
+  private boolean writesParquet() {
+    return spec.getProgram().getStage().hasParquet();
   }
 
   public CommitDraft draft(List<NamedFile> files, Preparation preparation) {

@@ -20,12 +20,14 @@ import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobResumption;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.PlannedQuery;
 import org.deskfarm.format.wire.QueryImage;
 import org.deskfarm.format.wire.QueryStatus;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.StageStart;
 import org.deskfarm.format.wire.StageStarts;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
 
 /** The running queries, and how each of their records changes them. Their stages are jobs. */
@@ -105,8 +107,12 @@ public final class LoggedQueries {
   /** Freezes all its tables in this one step. */
   void start(
       JobHistory history, SubmitJob spec, Admitted admitted, List<FileList> tables, long time) {
+    // An empty file may be all that gives a table its columns.
+    boolean unplanned = spec.getProgram().getQuery().hasUnplanned();
     for (int place = 0; place < tables.size(); place++) {
-      storage.freezeInput(StageIds.of(history.id(), place), tables.get(place).withoutEmptyFiles());
+      storage.freezeInput(
+          LoggedQuery.frozenAs(history.id(), spec, place),
+          unplanned ? tables.get(place) : tables.get(place).withoutEmptyFiles());
     }
     FileList all = FileList.concat(tables);
     history.started(admitted, all.asReadBy(spec.getProgram()), time);
@@ -115,10 +121,10 @@ public final class LoggedQueries {
         spec.getProgram().getQuery().getTablesList().stream().mapToLong(QueryTable::getRows).sum());
 
     history.query().clear();
-    var image = QueryImage.newBuilder().setSerial(tables.size());
+    var image = QueryImage.newBuilder().setSerial((unplanned ? 2 : 1) * tables.size());
     var query = new LoggedQuery(history, spec, image.build(), storage);
     running.put(history.id(), query);
-    if (admitted.hasOutput()) {
+    if (!spec.getOutput().isEmpty()) {
       query.limitOutput(admitted.getInputReadersList());
     }
   }
@@ -155,12 +161,25 @@ public final class LoggedQueries {
     query.stageEnded(stage);
     if (stage.history.state() != JobState.COMMITTED) {
       end(query, JobState.FAILED, stage.history.view().getFailure(), time);
+    } else if (stage.spec.getProgram().getStage().hasUnplanned()) {
+      adopt(query, stage.winners.parts().iterator().next(), time);
     } else if (stage.spec.getProgram().getStage().getSql().getAnswer()) {
       if (!stage.publishes()) {
         answers.keep(query.id(), query.takeOutput(stage.id()), sources(query));
       }
       end(query, JobState.COMMITTED, "", time);
     }
+  }
+
+  private void adopt(LoggedQuery query, Winner planner, long time) {
+    PlannedQuery planned = planner.getOutput().getPlanned();
+    int tables = query.spec().getInputsCount();
+    if (planned.getPlan().getTablesCount() != tables || planned.getNeedlessCount() != tables) {
+      end(query, JobState.FAILED, "PC " + planner.getPeer() + " planned another query", time);
+      return;
+    }
+    giveUp(query, List.copyOf(query.stages().keySet()));
+    query.adopt(planner);
   }
 
   private void suspend(LoggedQuery query, LoggedJob stage, long time) {
@@ -193,6 +212,19 @@ public final class LoggedQueries {
   /** Who worked on a committed stage isn't remembered, so one doubted PC voids them all. */
   void redoCommittedStages() {
     running.values().forEach(query -> query.committedJobs().forEach(job -> redo(query, job)));
+  }
+
+  /** For a PC that has been put in quarantine. */
+  public void failPlannedBy(String peer, long time) {
+    for (LoggedQuery query : List.copyOf(running.values())) {
+      if (query.plan().getPlannedBy().equals(peer)) {
+        end(
+            query,
+            JobState.FAILED,
+            "PC " + peer + " planned it, and was then put in quarantine",
+            time);
+      }
+    }
   }
 
   void failAll(String why, long time) {
@@ -241,9 +273,7 @@ public final class LoggedQueries {
 
   private void release(LoggedQuery query) {
     giveUp(query, List.copyOf(query.stages().keySet()));
-    for (int place = 0; place < query.spec().getInputsCount(); place++) {
-      storage.releaseInput(StageIds.of(query.id(), place));
-    }
+    query.frozenTables().forEach(storage::releaseInput);
     LoggedJob.code(query.spec()).forEach(chunk -> storage.unpin(chunk.getObject().getId()));
   }
 

@@ -2,6 +2,7 @@ package org.deskfarm.core.jobs.state;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.PlannedQuery;
 import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.QueryImage;
 import org.deskfarm.format.wire.QueryPlan;
@@ -26,6 +28,7 @@ import org.deskfarm.format.wire.StageSize;
 import org.deskfarm.format.wire.StageStart;
 import org.deskfarm.format.wire.StageStarts;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.Winner;
 
 /**
  * What the log knows of a query: its tables as they were at the submit, its stages, and the output
@@ -49,10 +52,7 @@ public final class LoggedQuery {
     if (plan().hasChange()) {
       history.query().setChangedRows(0);
     }
-    history
-        .query()
-        .setSkippedBytes(
-            plan().getTablesList().stream().mapToLong(QueryTable::getSkippedBytes).sum());
+    noteSkipped();
     image.getStagesList().forEach(stage -> stages.put(StageIds.of(id(), stage.getSerial()), stage));
   }
 
@@ -101,10 +101,11 @@ public final class LoggedQuery {
     return requireNonNull(stages.get(job));
   }
 
-  /** Of a table, or of a committed stage. */
+  /** Of a table, or of a committed stage. Until there is a plan, only those that lack a schema. */
   public FileList files(SqlSource source) {
     if (source.hasTable()) {
-      return table(Objects.checkIndex(source.getTable(), spec.getInputsCount()));
+      FileList files = table(Objects.checkIndex(source.getTable(), spec.getInputsCount()));
+      return plan().hasUnplanned() ? LatePlans.unjudged(plan(), source.getTable(), files) : files;
     }
     long job =
         committedJobs().stream()
@@ -141,6 +142,47 @@ public final class LoggedQuery {
   /** The files of all its tables. */
   public Stream<FileList> tables() {
     return IntStream.range(0, spec.getInputsCount()).mapToObj(this::table);
+  }
+
+  /** Takes the plan that a task has made, and lets go of the files that it doesn't read. */
+  void adopt(Winner planner) {
+    PlannedQuery planned = planner.getOutput().getPlanned();
+    List<FileList> whole = tables().toList();
+    List<Long> frozen = frozenTables();
+    SubmitJob.Builder changed = spec.toBuilder();
+    changed.getProgramBuilder().setQuery(LatePlans.adopted(plan(), planner));
+    spec = changed.build();
+    for (int place = 0; place < whole.size(); place++) {
+      BitSet needless = BitSet.valueOf(planned.getNeedless(place).asReadOnlyByteBuffer());
+      storage.freezeInput(
+          frozenAs(id(), spec, place),
+          whole.get(place).only(file -> !needless.get(file)).withoutEmptyFiles());
+    }
+    frozen.forEach(storage::releaseInput);
+    serial++;
+    history.query().setStagesDone(0);
+    history.setInputRecords(plan().getTablesList().stream().mapToLong(QueryTable::getRows).sum());
+    noteSkipped();
+  }
+
+  /** The numbers under which its tables are frozen. */
+  List<Long> frozenTables() {
+    return IntStream.range(0, spec.getInputsCount())
+        .mapToObj(place -> frozenAs(id(), spec, place))
+        .toList();
+  }
+
+  /** Before it has a plan they are frozen whole, under the serials after their own. */
+  static long frozenAs(long query, SubmitJob spec, int place) {
+    boolean whole = spec.getProgram().getQuery().hasUnplanned();
+    return StageIds.of(query, place + (whole ? spec.getInputsCount() : 0));
+  }
+
+  private void noteSkipped() {
+    history
+        .query()
+        .setSkippedBytes(
+            plan().getTablesList().stream().mapToLong(QueryTable::getSkippedBytes).sum());
   }
 
   void goStepwise() {
@@ -216,6 +258,6 @@ public final class LoggedQuery {
   }
 
   private FileList table(int place) {
-    return storage.input(StageIds.of(id(), place));
+    return storage.input(frozenAs(id(), spec, place));
   }
 }

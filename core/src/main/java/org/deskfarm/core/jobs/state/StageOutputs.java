@@ -48,19 +48,20 @@ final class StageOutputs {
 
   /** Gives a published part its schema, so that no reader has to find or guess one. */
   static void addSchema(Manifest.Builder part, Program stage, List<Winner> writers) {
-    SqlProgram program = stage.getStage().getSql();
-    List<TypedColumn> columns =
-        StoredColumns.of(
-            stage.getFunctionColumnsCount() > 0
-                ? stage.getFunctionColumnsList()
-                : (program.hasReduce() ? program.getReduce() : program.getMaps(0))
-                    .getColumnsList());
     FileSummary.Builder summary =
-        declare(part, columns).getSummaryBuilder().setRows(size(writers).getRows());
+        declare(part, storedColumns(stage)).getSummaryBuilder().setRows(size(writers).getRows());
     if (writers.size() == 1 && writers.getFirst().getOutput().getWrittenCount() == 1) {
       summary.addAllRanges(
           writers.getFirst().getOutput().getWritten(0).getSummary().getRangesList());
     }
+  }
+
+  static List<TypedColumn> storedColumns(Program stage) {
+    SqlProgram program = stage.getStage().getSql();
+    return StoredColumns.of(
+        stage.getFunctionColumnsCount() > 0
+            ? stage.getFunctionColumnsList()
+            : (program.hasReduce() ? program.getReduce() : program.getMaps(0)).getColumnsList());
   }
 
   /** For a file of rows that a query has spelled. */

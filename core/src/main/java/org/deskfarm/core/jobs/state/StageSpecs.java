@@ -60,6 +60,8 @@ public final class StageSpecs {
       stage.setPublishes(true);
       if (query.plan().hasChange()) {
         stage.setChange(query.plan().getChange());
+      } else if (query.plan().hasParquet() && whole.getShippedCount() == 0) {
+        stage.setParquet(query.plan().getParquet());
       }
       spec.setOutput(whole.getOutput()).setReplace(whole.getReplace()).setPartSuffix(".csv");
     }
@@ -72,6 +74,7 @@ public final class StageSpecs {
         .setRecords(RecordKind.CSV_ROWS)
         .setMemoryBytes(whole.getProgram().getMemoryBytes())
         .setTimeoutMillis(whole.getProgram().getTimeoutMillis());
+    LatePlans.complete(query, spec);
     return spec.build();
   }
 

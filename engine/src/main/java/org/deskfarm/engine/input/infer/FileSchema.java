@@ -6,6 +6,7 @@ import org.apache.commons.io.function.IOSupplier;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.format.schema.Judgements;
+import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.ColumnList;
 import org.deskfarm.format.wire.FileSummary;
 import org.deskfarm.format.wire.FileVerdict;
@@ -76,6 +77,17 @@ public record FileSchema(
       stored.clearColumns();
     }
     return stored.build();
+  }
+
+  /** The same as the next, for the first such file of a table. */
+  public static @Nullable String doubtOfRows(TableSchema table) {
+    for (TableSchema.TableFile file : table.files()) {
+      String doubt = doubtOfRows(file.summary().getVerdict());
+      if (doubt != null) {
+        return file.file().getPath() + ", " + doubt;
+      }
+    }
+    return null;
   }
 
   /** Where a row may be no record, and what to do about it. Null if each is one. */

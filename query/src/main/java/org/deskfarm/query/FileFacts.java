@@ -1,4 +1,4 @@
-package org.deskfarm.client.table;
+package org.deskfarm.query;
 
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -12,7 +12,6 @@ import org.deskfarm.format.schema.ValueRange;
 import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.IndexZone;
 import org.deskfarm.format.wire.ZoneRange;
-import org.deskfarm.query.RowFacts;
 
 /**
  * What is known of some rows of one file, by the table's columns.
@@ -20,14 +19,14 @@ import org.deskfarm.query.RowFacts;
  * @param ranges by the file's own places. A column with an empty one has no values
  * @param filter whether the column at a place of the file's may have a key
  */
-record FileFacts(
+public record FileFacts(
     TableSchema table,
     TableSchema.TableFile file,
     Map<Integer, Optional<ValueRange>> ranges,
     BiPredicate<Integer, String> filter)
     implements RowFacts {
   /** From a range, if it is known, for each of the file's columns. */
-  static FileFacts of(
+  public static FileFacts of(
       TableSchema table, TableSchema.TableFile file, List<Optional<ValueRange>> known) {
     Map<Integer, Optional<ValueRange>> ranges = new HashMap<>();
     for (int place = 0; place < known.size(); place++) {
@@ -39,7 +38,7 @@ record FileFacts(
     return new FileFacts(table, file, ranges, (_, _) -> true);
   }
 
-  static FileFacts of(
+  public static FileFacts of(
       TableSchema table,
       TableSchema.TableFile file,
       IndexZone zone,
@@ -58,7 +57,7 @@ record FileFacts(
   }
 
   /** From a filter that can be trusted only for text, as far as all encodings spell it alike. */
-  static FileFacts ofBytes(
+  public static FileFacts ofBytes(
       TableSchema table, TableSchema.TableFile file, BiPredicate<Integer, String> filter) {
     return new FileFacts(
         table,

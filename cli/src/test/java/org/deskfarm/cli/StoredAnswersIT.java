@@ -1,0 +1,154 @@
+package org.deskfarm.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.deskfarm.client.Cluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Answers that the peers write as Parquet, and queries that wait for a job on the cluster. */
+final class StoredAnswersIT {
+  private static final String OF_EVERY_TYPE =
+      """
+      SELECT i, i % 3 + 2022 AS year,
+        ['motor', 'a/b=c %41?', 'NULL', NULL, '', 'caf' || chr(233), '_x'][i % 7 + 1] AS line,
+        if(i % 11 = 0, NULL, i % 2 = 0) AS open, (i % 200 - 100)::TINYINT AS tiny,
+        (-i % 30000)::SMALLINT AS small, nullif(i % 1000, 3)::INTEGER AS whole, i::UINTEGER AS unsigned,
+        (i / 4)::FLOAT AS single, if(i = 5, 'nan'::DOUBLE, i / -7) AS real,
+        (i / -100)::DECIMAL(7,2) AS short, (i * 1001.5)::DECIMAL(15,3) AS medium,
+        ((i - 9000)::HUGEINT * 10000000000000000000)::DECIMAL(38,4) AS long,
+        DATE '1960-01-01' + i::INT AS day, TIME '01:02:03.5' + to_seconds(i % 5000) AS clock,
+        TIMESTAMP '2024-02-29 23:59:59.000001' + to_minutes(i) AS moment,
+        TIMESTAMPTZ '1969-12-31 12:00:00' + to_minutes(i) AS instant, md5(i::VARCHAR)::UUID AS id,
+        if(i % 13 = 0, NULL, repeat(md5(i::VARCHAR), i % 9)) AS note, unhex(md5((i % 5)::VARCHAR)) AS bytes,
+        NULL::INTEGER AS nothing
+      FROM '/numbers'\
+      """;
+
+  @TempDir static Path folder;
+  private static Farm farm;
+  private static SqlTwins twins;
+
+  @BeforeAll
+  static void start() throws Exception {
+    farm = Farm.start(folder, 4);
+    twins = new SqlTwins(farm, folder);
+    twins.put("numbers", "SELECT i FROM range(60000) t(i)");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    try (Farm _ = farm) {
+      twins.close();
+    }
+  }
+
+  /** With little memory a file has several row groups, and so several chunks. */
+  @ParameterizedTest
+  @CsvSource({"whole, --memory=64MB", "parts, '--partition-by=year,LINE --maps=4 --one-task=2MB'"})
+  void duckDbAndQueriesReadEveryValueOfAParquetOutput(String name, String options)
+      throws Exception {
+    twins.sql(OF_EVERY_TYPE, ("--output=/" + name + " --format=parquet " + options).split(" ", -1));
+    twins.ok(List.of("get", "/" + name, folder.resolve(name).toString()));
+    twins.plain.run(
+        "CREATE VIEW \"/%s\" AS FROM read_parquet('%s/**/*.parquet')"
+            .formatted(name, folder.resolve(name)));
+    String rows = "SELECT year, line, * EXCLUDE (year, line) FROM (%s) ORDER BY i";
+
+    String written = twins.sql(rows.formatted("FROM '/" + name + "'"));
+    twins.plain.requireAnswer(rows.formatted(OF_EVERY_TYPE), written, true);
+    twins.plain.requireAnswer(rows.formatted("FROM '/" + name + "'"), written, true);
+    twins.assertEqual(
+        "SELECT count(*), sum(medium) FROM '/%s' WHERE year = 2023 AND line = 'NULL' AND i > 40000"
+            .formatted(name),
+        true,
+        SqlTwins.SHUFFLED);
+    try (Stream<Path> files = Files.walk(folder.resolve(name))) {
+      assertThat(files.filter(file -> file.toString().endsWith(".parquet"))).hasSizeLessThan(50);
+    }
+  }
+
+  @Test
+  void anEmptyAnswerKeepsItsColumnsAndUnfitPartitionsAreRefused() {
+    String rows = "SELECT i, i % 2 AS odd, i / 2 AS half FROM '/numbers' WHERE i % 5 > 9";
+    twins.sql(rows, "--output=/none", "--format=parquet", "--partition-by=odd", "--maps=3");
+    assertThat(twins.sql("FROM '/none'")).isEqualTo("i,odd,half\n");
+
+    Map.of("even", "no column", "half", "DOUBLE", "odd,odd", "twice")
+        .forEach(
+            (columns, why) ->
+                assertThat(
+                        twins.refused(
+                            rows, "--output=/no", "--format=parquet", "--partition-by=" + columns))
+                    .contains(why));
+  }
+
+  @Test
+  void detachedQueriesWaitOnTheClusterThroughAKilledLeader() throws Exception {
+    for (int year = 2022; year < 2025; year++) {
+      Path file = Files.createDirectories(folder.resolve("rates")).resolve(year + ".csv");
+      Files.writeString(file, "year,rate\n" + year + "," + (year - 2020) + "\n");
+    }
+    twins.ok(List.of("put", folder.resolve("rates").toString(), "/rates"));
+    twins.sql("CREATE VIEW '/rate' AS SELECT rate FROM '/rates' WHERE year = 2023");
+    Path gate = folder.resolve("gate");
+    String job =
+        detach(
+            "stream",
+            "--input=/numbers",
+            "--output=/raw",
+            "--output-columns=odd,n",
+            "--reducers=0",
+            "--maps=3",
+            "--mapper=sh -c 'until [ -e %s ]; do sleep 0.1; done; awk \"/^[0-9]/ { print \\$1 %% 2 \\\",\\\" \\$1 }\"'"
+                .formatted(gate));
+    String[] totals = {
+      "sql",
+      "SELECT odd, sum(n * rate) AS due FROM '/raw', '/rate' WHERE n >= $least GROUP BY 1",
+      "-Dleast=59996",
+      "--after=" + job,
+      "--output=/totals",
+      "--token=tonight"
+    };
+    String first = detach(totals);
+    String second =
+        detach(
+            "sql",
+            "FROM '/totals'",
+            "--after=" + first,
+            "--output=/lake",
+            "--format=parquet",
+            "--partition-by=odd");
+    String wrong = detach("sql", "SELECT m FROM '/raw'", "--after=" + job, "--output=/wrong");
+    assertThat(detach(totals)).isEqualTo(first);
+    int leader = farm.leader();
+    farm.awaitQuorumWithout(Set.of(leader));
+    farm.peer(leader).crash();
+    Files.createFile(gate);
+
+    twins.ok(List.of("job", "wait", second));
+    assertThat(twins.sql("SELECT odd, due FROM '/lake' ORDER BY 1"))
+        .isEqualTo("odd,due\n0,359982\n1,359988\n");
+    assertThat(detach(totals)).isEqualTo(first);
+    assertThat(twins.run(List.of("job", "wait", wrong)).err()).contains("\"m\" not found");
+    try (Cluster cluster = farm.connect()) {
+      assertThat(cluster.jobs().status(Long.parseLong(first)).getQuery().getSkippedBytes())
+          .isGreaterThanOrEqualTo(2 * Files.size(folder.resolve("rates/2022.csv")));
+    }
+    farm.up();
+  }
+
+  private static String detach(String... words) {
+    return twins.ok(Stream.concat(Stream.of(words), Stream.of("--detach")).toList()).strip();
+  }
+}
