@@ -10,7 +10,7 @@ from pathlib import Path
 from harness import oracle
 from harness.tools import ROOT, java, output_of
 
-# What `expect` prints for the Fleet and the Office at full size, which takes it 10 CPU s for each GB.
+# What `expect` prints for the three beds at full size, which takes it 10 CPU s for each GB.
 EXPECTED = ROOT / "bench/fleet-expected.json"
 
 
