@@ -40,4 +40,4 @@ Copies of stored files are left out, since a purge must reach every disk.
 
 Each worker still unpacks the archive for itself. Keeping the unpacked files would need a folder that one job writes and later jobs trust, which confinement rules out.
 
-One run on 12 peers logged a chunk that came from a neighbour. No test yet covers the tree, the use of kept chunks by a later job, or a kept chunk that is damaged.
+`LargeShipmentsIT` has 11 real PCs run three jobs: each fetches the file once, some from a neighbour, and one whose kept chunk has a flipped bit fetches it again. Two of its drafts failed through their own set-up: the damaged PC had become a holder meanwhile, or was offered only tasks that had failed on it.
