@@ -13,28 +13,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Declared tables on a real cluster, each with a twin in plain DuckDB. */
-final class ChangedTablesIT extends OnOneFarm {
+final class ChangedTablesIT extends WithTwins {
   private static final int STATEMENTS = Integer.getInteger("statements", 22);
   private static final int SEED = Integer.getInteger("seed", 0);
-
-  private SqlTwins twins;
-
-  @BeforeEach
-  void openTwins() throws SQLException {
-    twins = new SqlTwins(farm, folder);
-  }
-
-  @AfterEach
-  void closeTwins() throws SQLException {
-    twins.close();
-  }
 
   @ParameterizedTest
   @CsvSource({"1, '', true", "2, CLUSTER BY policy, false"})

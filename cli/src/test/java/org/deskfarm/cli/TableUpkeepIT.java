@@ -5,32 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonParser;
 import java.nio.file.Files;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Loading declared tables, and what rights, quotas, snapshots and kept states make of them. */
-final class TableUpkeepIT extends OnOneFarm {
+final class TableUpkeepIT extends WithTwins {
   private static final String ANN = "--profile=ann.profile";
   private static final String BOB = "--profile=bob.profile";
-
-  private SqlTwins twins;
-
-  @BeforeEach
-  void openTwins() throws SQLException {
-    twins = new SqlTwins(farm, folder);
-  }
-
-  @AfterEach
-  void closeTwins() throws SQLException {
-    twins.close();
-  }
 
   @Test
   void aSyncLoadsEachFileOnceAndEachDayWhole() throws Exception {

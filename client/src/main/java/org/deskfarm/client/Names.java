@@ -1,12 +1,15 @@
 package org.deskfarm.client;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
+import org.deskfarm.format.wire.BackupNote;
 import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.Entry;
+import org.deskfarm.format.wire.ErasureReport;
 import org.deskfarm.format.wire.FolderSnapshot;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.FsckReport;
@@ -95,6 +98,18 @@ public final class Names {
   /** Those of this path, and of all below it. */
   public List<FolderSnapshot> snapshots(String path) throws Unreachable, InterruptedException {
     return ask(StoreRequest.newBuilder().setListSnapshots(path)).getSnapshots().getSnapshotsList();
+  }
+
+  /** What remains of the rows that were erased from the table at this path. */
+  public ErasureReport erasures(String table) throws Unreachable, InterruptedException {
+    return ask(StoreRequest.newBuilder().setListErasures(table)).getErasures();
+  }
+
+  /** For an administrator, once the backups that went to this path have been destroyed. */
+  public void forgetBackups(Path folder) throws Unreachable, InterruptedException {
+    var note = BackupNote.newBuilder().setForget(true);
+    note.getFolderBuilder().setPath(folder.toAbsolutePath().normalize().toString());
+    ask(StoreRequest.newBuilder().setNoteBackup(note));
   }
 
   /** Everyone's for an administrator, and otherwise the user's own. */

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Subcommand;
+import org.deskfarm.cli.jobs.JobText;
 import org.deskfarm.cli.jobs.JobWatch;
 import org.deskfarm.cli.text.Causes;
 import org.deskfarm.cli.text.Units;
@@ -161,7 +162,7 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
                   + remote
                   + ": "
                   + describe(tally)
-                  + (intoTable ? "; " + Units.count(tally.changedRows, "row") + " changed" : ""));
+                  + (intoTable ? "; " + JobText.changed(tally.changedRows, tally.barredRows) : ""));
       return tally.faults == 0 ? ExitStatus.DONE : ExitStatus.FAILED;
     }
   }

@@ -60,6 +60,7 @@ public final class JobJson {
       json.addProperty("stepwise", job.getQuery().getStepwise());
       if (job.getQuery().hasChangedRows()) {
         json.addProperty("changed_rows", job.getQuery().getChangedRows());
+        json.addProperty("barred_rows", job.getQuery().getBarredRows());
       }
     }
     json.addProperty("input_records", figures.getInputRecords());

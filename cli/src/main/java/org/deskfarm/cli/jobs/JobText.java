@@ -94,12 +94,19 @@ public final class JobText {
               + time
               + ": "
               + (job.getQuery().hasChangedRows()
-                  ? count(job.getQuery().getChangedRows(), "row") + " changed"
+                  ? changed(job.getQuery().getChangedRows(), job.getQuery().getBarredRows())
                   : records(job.getFigures()))
               + (job.getKeptState().isEmpty() ? "" : "; " + reuse(job));
       case FAILED -> ended + " after " + time + ": " + job.getFailure();
       default -> ended + " after " + time;
     };
+  }
+
+  /** What became of a table's rows. */
+  public static String changed(long rows, long barred) {
+    return count(rows, "row")
+        + " changed"
+        + (barred == 0 ? "" : ", and " + count(barred, "row") + " of erased keys left out");
   }
 
   private static String records(JobFigures figures) {

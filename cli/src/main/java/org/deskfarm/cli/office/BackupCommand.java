@@ -43,8 +43,21 @@ public final class BackupCommand extends Subcommand implements Callable<Integer>
           "Accept FOLDER although earlier backups to that path went to another folder or disk.")
   private boolean isNew;
 
+  @Option(
+      names = "--forget",
+      description =
+          "Copy nothing. Say that the backups in FOLDER are destroyed, for `table erasures`.")
+  private boolean forget;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (forget) {
+      require(!verify && !prune && !isNew, "--forget goes with no other option");
+      try (Cluster cluster = connect()) {
+        cluster.names().forgetBackups(folder);
+        return ExitStatus.DONE;
+      }
+    }
     Set<Extra> extras = EnumSet.noneOf(Extra.class);
     if (verify) {
       extras.add(Extra.VERIFY);

@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "table",
     description = "Look after a table that CREATE TABLE made.",
-    subcommands = DeclaredTableCommand.Compact.class)
+    subcommands = {DeclaredTableCommand.Compact.class, EraseCommand.class, ErasuresCommand.class})
 public final class DeclaredTableCommand extends Subcommand {
   @Command(
       name = "compact",

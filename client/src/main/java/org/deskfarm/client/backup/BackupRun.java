@@ -13,6 +13,7 @@ import org.deskfarm.client.Crew;
 import org.deskfarm.client.Progress;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
+import org.deskfarm.format.wire.BackupNote;
 import org.deskfarm.net.CatalogueSeal;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.transfer.Transfers;
@@ -100,7 +101,14 @@ public final class BackupRun {
     var earlier = new EarlierMoments(moments, seal, taken.history());
     requireWelcome(earlier, taken.history(), objects, extras.contains(Extra.PRUNE));
     List<String> notices = new ArrayList<>();
-    known.adopt(extras.contains(Extra.NEW_FOLDER), earlier.names.isEmpty(), turn, notices::add);
+    var note = BackupNote.newBuilder();
+    note.getFolderBuilder()
+        .setIdentity(
+            known.adopt(
+                extras.contains(Extra.NEW_FOLDER), earlier.names.isEmpty(), turn, notices::add))
+        .setPath(folder.toAbsolutePath().normalize().toString())
+        .setOldest(earlier.names.isEmpty() ? taken.serial() : 0);
+    source.note(note.build());
     chunks.makeFolders();
     share.syncFolder(folder);
 
@@ -138,6 +146,8 @@ public final class BackupRun {
       inherited.forget(turn);
       requireNoMomentBut(List.of(name));
       chunks.deleteAllBut(ids, turn);
+      note.setPruned(true).getFolderBuilder().setOldest(taken.serial());
+      source.note(note.build());
     } else {
       inherited.note(earlier.ofVersion1, copier.listed(), turn);
       damage = EarlierDamage.find(earlier.names, moments, inherited, copier, ids);

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import org.deskfarm.core.store.state.Eras;
+import org.deskfarm.format.wire.BackupNote;
 import org.deskfarm.format.wire.Era;
 import org.deskfarm.format.wire.ObjectRef;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,11 @@ interface BackupSource {
     }
   }
 
-  record Taken(Moment moment, History history) {}
+  /** {@code serial} says which erasures the moment has had. */
+  record Taken(Moment moment, History history, long serial) {}
+
+  /** So that erasures can list the folder. */
+  void note(BackupNote note) throws IOException, InterruptedException;
 
   Taken take() throws IOException, InterruptedException;
 

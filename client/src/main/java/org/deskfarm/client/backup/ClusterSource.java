@@ -8,6 +8,7 @@ import java.util.List;
 import org.deskfarm.client.RetryPacer;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.store.state.Eras;
+import org.deskfarm.format.wire.BackupNote;
 import org.deskfarm.format.wire.ErasFact;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.ObjectRef;
@@ -36,7 +37,12 @@ record ClusterSource(Requests requests, Transfers transfers) implements BackupSo
       page = ask(StoreRequest.newBuilder().setNextPage(page.getMore())).getStore();
       moment.parts().add(page.getBackup().getPart());
     }
-    return new BackupSource.Taken(moment, history);
+    return new BackupSource.Taken(moment, history, first.getStore().getBackup().getSerial());
+  }
+
+  @Override
+  public void note(BackupNote note) throws IOException, InterruptedException {
+    var _ = ask(StoreRequest.newBuilder().setNoteBackup(note));
   }
 
   @Override

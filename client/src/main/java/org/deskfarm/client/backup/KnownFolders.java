@@ -52,8 +52,8 @@ final class KnownFolders {
     return known().contains(identity());
   }
 
-  /** Gives the folder an identity if it has none, and remembers that. */
-  void adopt(boolean mayBeNew, boolean empty, FolderTurn turn, Consumer<String> notices)
+  /** Gives the folder an identity if it has none, remembers that, and returns it. */
+  String adopt(boolean mayBeNew, boolean empty, FolderTurn turn, Consumer<String> notices)
       throws IOException {
     String identity = identity();
     if (!mayBeNew) {
@@ -77,6 +77,7 @@ final class KnownFolders {
                 + " can't be written, so a later backup won't notice if the share isn't mounted");
       }
     }
+    return identity;
   }
 
   private void requireKnown(String identity) throws IOException {

@@ -15,22 +15,22 @@ import org.deskfarm.format.wire.TableFile;
  * The files that a job would read, of those that a name or a pattern gives.
  *
  * @param leftOut the other paths, litter aside
- * @param vectors those of declared tables, which a job has among its files and doesn't read
+ * @param sideFiles those of declared tables, which a job has among its files and doesn't read
  */
-public record InputFiles(List<NamedFile> files, List<String> leftOut, List<NamedFile> vectors) {
+public record InputFiles(List<NamedFile> files, List<String> leftOut, List<NamedFile> sideFiles) {
   public static InputFiles of(OpenedFiles opened) throws NotATable {
     List<NamedFile> files = new ArrayList<>();
     int depth = Paths.names(opened.getBase()).size();
     List<String> hidden = new ArrayList<>();
     List<String> signs = new ArrayList<>(opened.getTableLogsList());
-    List<NamedFile> vectors = new ArrayList<>();
+    List<NamedFile> sideFiles = new ArrayList<>();
     String table = "";
     for (NamedFile file : opened.getFilesList()) {
       TableFile.KindCase inTable = file.getManifest().getTable().getKindCase();
       String judged =
           switch (inTable) {
             case HEAD, LOADS -> Paths.parent(file.getPath());
-            case VECTORS -> Paths.parent(Paths.parent(file.getPath()));
+            case VECTORS, ERASED_KEYS -> Paths.parent(Paths.parent(file.getPath()));
             default -> file.getPath();
           };
       table = inTable == TableFile.KindCase.HEAD ? judged : table;
@@ -46,8 +46,8 @@ public record InputFiles(List<NamedFile> files, List<String> leftOut, List<Named
                   ? file.getManifest().getTable().getHead().getDefinition()
                   : null,
               OpenedVersion.of(opened));
-        } else if (inTable == TableFile.KindCase.VECTORS && Paths.names(judged).size() >= depth) {
-          vectors.add(file);
+        } else if (TableNames.isSideFile(inTable) && Paths.names(judged).size() >= depth) {
+          sideFiles.add(file);
         } else if (inTable != TableFile.KindCase.LOADS) {
           files.add(file);
         }
@@ -69,6 +69,6 @@ public record InputFiles(List<NamedFile> files, List<String> leftOut, List<Named
               + " has no files to read"
               + (hidden.isEmpty() ? "" : "; " + hidden.getFirst() + " is hidden, and left out"));
     }
-    return new InputFiles(files, hidden, vectors);
+    return new InputFiles(files, hidden, sideFiles);
   }
 }

@@ -24,6 +24,9 @@ public final class SyncTally {
   /** Of a sync into a table. */
   public long changedRows;
 
+  /** Those that it has left out, since their keys were erased. */
+  public long barredRows;
+
   public long unchanged;
   public long removed;
   public long faults;

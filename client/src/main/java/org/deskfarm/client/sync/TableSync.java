@@ -1,14 +1,12 @@
 package org.deskfarm.client.sync;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,8 +22,10 @@ import org.deskfarm.client.put.SourceFile;
 import org.deskfarm.client.table.TableLoader;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.Digests;
+import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.wire.Entry;
+import org.deskfarm.format.wire.QueryStatus;
 import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.format.wire.TableDefinition;
 import org.deskfarm.format.wire.TextOptions;
@@ -51,7 +51,7 @@ public final class TableSync {
   private final SyncTally tally = new SyncTally();
   private final Set<String> told = new HashSet<>();
 
-  /** At the top, where any user may write. Its name has no digit, which could pass for a date. */
+  private final TableLoader.Ledger ledger;
   private final String stagingPrefix;
 
   private final String staging;
@@ -64,7 +64,8 @@ public final class TableSync {
       SyncSource source,
       String table,
       SyncOptions options,
-      Consumer<IOException> faults) {
+      Consumer<IOException> faults)
+      throws IOException, InterruptedException {
     this.store = store;
     this.names = names;
     this.loader = loader;
@@ -72,9 +73,12 @@ public final class TableSync {
     this.table = table;
     this.options = options;
     this.faults = faults;
+    ledger = loader.ledger();
     stagingPrefix =
-        "/_sync-" + letters(Digests.of(table + "\0" + source + "\0" + options.part())) + "-";
-    staging = stagingPrefix + letters(new SecureRandom().nextLong());
+        TableNames.stagingPrefix(ledger.head().getLineage().getId())
+            + TableNames.letters(Digests.of(source + "\0" + options.part()))
+            + "-";
+    staging = stagingPrefix + TableNames.letters(new SecureRandom().nextLong());
   }
 
   /**
@@ -84,7 +88,6 @@ public final class TableSync {
    */
   public SyncTally run(boolean reloads, Progress progress)
       throws IOException, InterruptedException {
-    TableLoader.Ledger ledger = loader.ledger();
     SourceListing listing = source.list();
     SyncPlan.requireMarkers(source, listing, options);
     var plan = new LoadPlan(table, ledger.loaded(), listing, options, reloads);
@@ -186,7 +189,9 @@ public final class TableSync {
       return;
     }
     try {
-      tally.changedRows += loader.load(staging, files);
+      QueryStatus loaded = loader.load(staging, files);
+      tally.changedRows += loaded.getChangedRows();
+      tally.barredRows += loaded.getBarredRows();
       for (TableLoader.Arriving file : files) {
         tally.stored += file.staged() == null ? 0 : 1;
         tally.storedBytes += file.staged() == null ? 0 : file.entry().getSize();
@@ -268,13 +273,5 @@ public final class TableSync {
                   message.replace(staging, source.toString()).replace("--types", table))
               : fault);
     }
-  }
-
-  private static String letters(long bits) {
-    return HexFormat.of()
-        .toHexDigits(bits)
-        .chars()
-        .mapToObj(digit -> Character.toString('a' + Character.digit(digit, 16)))
-        .collect(joining());
   }
 }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.deskfarm.client.Jobs;
+import org.deskfarm.client.get.NotATable;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.Digests;
@@ -30,6 +31,7 @@ import org.deskfarm.query.SqlTypes;
 import org.deskfarm.sql.change.ChangeQuery;
 import org.deskfarm.sql.change.ChangedTable;
 import org.deskfarm.sql.change.Definitions;
+import org.deskfarm.sql.change.ErasedKeys;
 import org.deskfarm.sql.change.Insertion;
 import org.deskfarm.sql.change.Loading;
 import org.deskfarm.sql.change.RowChanges;
@@ -37,6 +39,7 @@ import org.deskfarm.sql.change.StatementReader;
 import org.deskfarm.sql.change.TableStatement;
 import org.deskfarm.sql.plan.QueryPlanner;
 import org.deskfarm.sql.plan.RefusedStatementException;
+import org.jspecify.annotations.Nullable;
 
 /** One try at planning a change to a declared table. It sees each table once. */
 final class ChangeDraft {
@@ -65,9 +68,32 @@ final class ChangeDraft {
   SubmitJob create(TableStatement.Create create) throws IOException, InterruptedException {
     String rows = Definitions.firstRows(create);
     var table = new ChangedTable(create.path(), Definitions.of(create, source(rows)));
-    return submit(table, Insertion.of(rows), Optional.empty(), TableChange.newBuilder())
+    var change = TableChange.newBuilder();
+    ErasedKeys erased = ErasedKeys.NONE;
+    StoredTable old = create.replaces() ? replaced(create.path()) : null;
+    if (old != null) {
+      change.setLineage(old.head().getLineage());
+      erased = erasedKeys(old);
+      if (!erased.equals(ErasedKeys.NONE) && !old.isClusteredLike(table)) {
+        TypedColumn key = old.spelled().key();
+        throw new RefusedStatementException(
+            "Keys have been erased from %s, so a table that replaces it needs CLUSTER BY %s, of type %s."
+                .formatted(create.path(), key.getName(), SqlTypes.spell(SqlTypes.of(key))));
+      }
+    }
+    return submit(table, Insertion.of(rows), Optional.empty(), erased, change)
         .setReplace(create.replaces())
         .build();
+  }
+
+  /** Null unless it is a whole table. It doesn't count as read, so its readers bind nobody. */
+  private @Nullable StoredTable replaced(String path) throws IOException, InterruptedException {
+    try {
+      return StoredTable.of(path, queries.drafter(planner, job, watcher).filesOf(path));
+    } catch (NotATable | RefusedStatementException | Refused _) {
+      // The leader decides whether it may be replaced.
+      return null;
+    }
   }
 
   /** Its table has no rows, and only its columns' names count. */
@@ -88,7 +114,8 @@ final class ChangeDraft {
             .formatted(
                 String.join(
                     ", ", Collections.nCopies(table.definition().getColumnsCount(), "NULL")));
-    return submit(table, Insertion.of(none), Optional.empty(), TableChange.newBuilder())
+    return submit(
+            table, Insertion.of(none), Optional.empty(), ErasedKeys.NONE, TableChange.newBuilder())
         .setReplace(view.replaces())
         .build();
   }
@@ -115,29 +142,76 @@ final class ChangeDraft {
   SubmitJob change(
       StoredTable stored, RowChanges rows, TableChange.Builder change, Predicate<NamedFile> read)
       throws IOException, InterruptedException {
+    boolean bars = rows.bringsKeys(stored.spelled());
+    return change(stored, rows, bars ? erasedKeys(stored) : ErasedKeys.NONE, change, read);
+  }
+
+  /** The same, with other keys than those that the table has noted as erased. */
+  SubmitJob change(
+      StoredTable stored,
+      RowChanges rows,
+      ErasedKeys erased,
+      TableChange.Builder change,
+      Predicate<NamedFile> read)
+      throws IOException, InterruptedException {
     ChangedTable table = stored.spelled();
-    drafter.showHidden(stored.path(), table.nameWithHidden(), read);
+    drafter.showHidden(stored.path(), table.nameWithHidden(), false, read);
     Optional<String> vectors = stored.vectorsPath().filter(_ -> rows.kills());
-    try {
-      if (vectors.isPresent()) {
-        var _ = drafter.filesOf(vectors.get());
-      }
-    } catch (Refused refused) {
-      throw refused.reason() == Refusal.Reason.NOT_FOUND ? Tables.changed(stored.path()) : refused;
-    }
+    openSideFiles(stored, vectors);
     BitSet retired = ChunkRuns.unpack(change.getRetiredList());
     retired.or(stored.goneWithVectors());
     change
         .setBaseCommit(stored.head().getCommit())
         .clearRetired()
         .addAllRetired(ChunkRuns.runs(retired));
-    return submit(table, rows, vectors, change).build();
+    return submit(table, rows, vectors, erased, change).build();
+  }
+
+  ErasedKeys erasedKeys(StoredTable stored) throws IOException, InterruptedException {
+    openSideFiles(stored, stored.erasedKeysPath());
+    return stored.erasedKeysPath().map(ErasedKeys::storedIn).orElse(ErasedKeys.NONE);
+  }
+
+  /** Gives a table its {@link ChangedTable#nameWithDead}, for a query of just these parts. */
+  void showDead(StoredTable stored, Predicate<NamedFile> read)
+      throws IOException, InterruptedException {
+    drafter.showHidden(stored.path(), stored.spelled().nameWithDead(), true, read);
+  }
+
+  /** Runs a query of one column, and gives its answer. */
+  List<String> ask(String query) throws IOException, InterruptedException {
+    return queries.values(
+        drafter,
+        new Queries.Statement(query, Map.of(), statement.limits()),
+        job,
+        watcher,
+        "a query of the keys failed");
+  }
+
+  private void openSideFiles(StoredTable stored, Optional<String> folder)
+      throws IOException, InterruptedException {
+    try {
+      if (folder.isPresent()) {
+        var _ = drafter.filesOf(folder.get());
+      }
+    } catch (Refused refused) {
+      throw refused.reason() == Refusal.Reason.NOT_FOUND ? Tables.changed(stored.path()) : refused;
+    }
   }
 
   private SubmitJob.Builder submit(
-      ChangedTable table, RowChanges rows, Optional<String> vectors, TableChange.Builder change)
+      ChangedTable table,
+      RowChanges rows,
+      Optional<String> vectors,
+      ErasedKeys erased,
+      TableChange.Builder change)
       throws IOException, InterruptedException {
-    String select = ChangeQuery.of(table, rows, vectors, query -> source(query).getNamesList());
+    String select =
+        ChangeQuery.of(
+            table,
+            rows,
+            new ChangeQuery.Beside(vectors, erased, change.hasLineage()),
+            query -> source(query).getNamesList());
     SubmitJob.Builder submit;
     try {
       submit = plan(select, statement.parameters()).toBuilder().setOutput(table.path());

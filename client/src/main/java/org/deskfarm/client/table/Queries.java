@@ -145,22 +145,17 @@ public final class Queries {
       SubmitJob job,
       Jobs.Watcher watcher)
       throws IOException, InterruptedException {
-    SubmitJob lookUp =
-        job.toBuilder()
-            .clearOutput()
-            .clearReplace()
-            .clearToken()
-            .clearShipped()
-            .setProgram(job.getProgram().toBuilder().clearPythons().clearFunctionColumns())
-            .build();
     String listed =
         planner.withPivotValues(
             statement.text,
             statement.parameters,
             (text, parameters) ->
                 values(
-                    drafter.draft(new Statement(text, parameters, statement.limits), lookUp),
-                    watcher));
+                    drafter,
+                    new Statement(text, parameters, statement.limits),
+                    job,
+                    watcher,
+                    "a PIVOT's values could not be found"));
     SubmitJob query =
         drafter.draft(
             new Statement(listed, statement.parameters, statement.limits, statement.typed), job);
@@ -172,9 +167,23 @@ public final class Queries {
     return recorded.build();
   }
 
-  /** The one column of a query's answer. */
-  private List<String> values(SubmitJob query, Jobs.Watcher watcher)
+  /** The one column of the answer to a query that is asked on the way to planning a job. */
+  List<String> values(
+      QueryDrafter drafter,
+      Statement statement,
+      SubmitJob job,
+      Jobs.Watcher watcher,
+      String failure)
       throws IOException, InterruptedException {
+    SubmitJob lookUp =
+        job.toBuilder()
+            .clearOutput()
+            .clearReplace()
+            .clearToken()
+            .clearShipped()
+            .setProgram(job.getProgram().toBuilder().clearPythons().clearFunctionColumns())
+            .build();
+    SubmitJob query = drafter.draft(statement, lookUp);
     List<String> values = new ArrayList<>();
     var sink =
         new AnswerSink() {
@@ -191,7 +200,7 @@ public final class Queries {
     Submitter submitter = () -> new SubmittedQuery(jobs.submit(query), Fragments.texts(1));
     JobStatus ended = ask(submitter.submit(), submitter, false, watcher, sink);
     if (ended.getState() != JobState.COMMITTED) {
-      throw new IOException("a PIVOT's values could not be found: " + ended.getFailure());
+      throw new IOException(failure + ": " + ended.getFailure());
     }
     return values;
   }

@@ -206,11 +206,14 @@ final class QueryDrafter {
   }
 
   /** Gives a declared table another name, under which it has its hidden columns. */
-  void showHidden(String path, String name, Predicate<NamedFile> read)
+  void showHidden(String path, String name, boolean deadRows, Predicate<NamedFile> read)
       throws IOException, InterruptedException {
     DescribedTable plain = describe(path);
     QueryTable.Builder table =
-        plain.table.toBuilder().setShowsHidden(true).addUnreadable(ChangedTable.WHOLE_ROW);
+        plain.table.toBuilder()
+            .setShowsHidden(true)
+            .setShowsDead(deadRows)
+            .addUnreadable(ChangedTable.WHOLE_ROW);
     Stream.of(TableNames.SOURCE, TableNames.ROW)
         .forEach(
             column ->
@@ -286,7 +289,7 @@ final class QueryDrafter {
         new DescribedTable(
             description,
             new TableOutline(
-                Stream.concat(description.files().stream(), description.vectors().stream())
+                Stream.concat(description.files().stream(), description.sideFiles().stream())
                     .toList(),
                 schema),
             table);

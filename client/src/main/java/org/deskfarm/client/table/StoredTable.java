@@ -8,8 +8,11 @@ import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Spellings;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TableHead;
+import org.deskfarm.format.wire.TypedColumn;
 import org.deskfarm.query.SqlText;
+import org.deskfarm.query.SqlTypes;
 import org.deskfarm.sql.change.ChangedTable;
 
 /** One version of a declared table, as a client has opened it. */
@@ -47,14 +50,34 @@ record StoredTable(String path, TableHead head, TableDescription files) {
   }
 
   Optional<String> vectorsPath() {
-    return files.vectors().stream().findFirst().map(file -> Paths.parent(file.getPath()));
+    return sideFolder(TableFile.KindCase.VECTORS);
+  }
+
+  Optional<String> erasedKeysPath() {
+    return sideFolder(TableFile.KindCase.ERASED_KEYS);
+  }
+
+  private Optional<String> sideFolder(TableFile.KindCase kind) {
+    return files.sideFiles().stream()
+        .filter(file -> file.getManifest().getTable().getKindCase() == kind)
+        .findFirst()
+        .map(file -> Paths.parent(file.getPath()));
+  }
+
+  /** Whether a key has the same digest in both. */
+  boolean isClusteredLike(ChangedTable other) {
+    TypedColumn key = spelled().key();
+    return head.getDefinition().hasClusterKey()
+        && other.definition().hasClusterKey()
+        && key.getName().equalsIgnoreCase(other.key().getName())
+        && SqlTypes.of(key).equals(SqlTypes.of(other.key()));
   }
 
   /** The numbers of the parts that have left it, though their vectors haven't. */
   BitSet goneWithVectors() {
     var gone = new BitSet();
     files
-        .vectors()
+        .sideFiles()
         .forEach(
             file -> file.getManifest().getTable().getVectors().getPartsList().forEach(gone::set));
     parts().forEach(part -> gone.clear(part.getTable().getPart().getNumber()));

@@ -10,7 +10,7 @@ import org.deskfarm.format.wire.NamedFile;
  * What the files at a name or a pattern are, whether or not they make a table.
  *
  * @param files those that a job would read, each with its schema if it is a table
- * @param vectors as in {@code InputFiles}
+ * @param sideFiles as in {@code InputFiles}
  * @param leftOut the hidden paths
  * @param problems why some of the files are no tables
  * @param version the {@code OpenedVersion}, by which a job is submitted on just these files
@@ -18,7 +18,7 @@ import org.deskfarm.format.wire.NamedFile;
  */
 public record TableDescription(
     List<NamedFile> files,
-    List<NamedFile> vectors,
+    List<NamedFile> sideFiles,
     List<String> leftOut,
     List<String> problems,
     long version,

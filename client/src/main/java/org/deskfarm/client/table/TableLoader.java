@@ -25,6 +25,7 @@ import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.LoadedFile;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.QueryStatus;
 import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TableChange;
@@ -135,11 +136,12 @@ public final class TableLoader {
   }
 
   /**
-   * Loads them in one commit, and gives how many rows that has changed.
+   * Loads them in one commit, and gives its counts of rows.
    *
    * @throws NotATable if the files are at fault, and nothing has changed
    */
-  public long load(String folder, List<Arriving> files) throws IOException, InterruptedException {
+  public QueryStatus load(String folder, List<Arriving> files)
+      throws IOException, InterruptedException {
     JobStatus ended;
     try {
       ended =
@@ -157,7 +159,7 @@ public final class TableLoader {
       throw new IOException(
           "job " + ended.getJob() + ", which loads " + table + ", was " + ended.getFailure());
     }
-    return ended.getQuery().getChangedRows();
+    return ended.getQuery();
   }
 
   private SubmitJob plan(ChangeDraft draft, String folder, List<Arriving> files)

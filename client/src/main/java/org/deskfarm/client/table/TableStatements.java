@@ -87,6 +87,21 @@ public final class TableStatements {
         watcher);
   }
 
+  /** Each of its commits is a job like this one. */
+  public Eraser eraser(QueryPlanner planner, String path, SubmitJob job, Jobs.Watcher watcher)
+      throws IOException, InterruptedException {
+    requireTable(path);
+    return new Eraser(names, this, jobs, path, drafts(planner, job, watcher), watcher);
+  }
+
+  /** For changes that no statement spells, and which go by their job's name. */
+  private Supplier<ChangeDraft> drafts(QueryPlanner planner, SubmitJob job, Jobs.Watcher watcher) {
+    var statement =
+        new Queries.Statement(
+            job.getName(), Map.of(), Cutter.usualLimits(job.getProgram().getMemoryBytes()));
+    return () -> new ChangeDraft(queries, planner, statement, job, watcher);
+  }
+
   /** Whether this very path is a declared table or a view. */
   public boolean isTable(String path) throws IOException, InterruptedException {
     try {
@@ -103,17 +118,7 @@ public final class TableStatements {
   public TableLoader loader(QueryPlanner planner, String path, SubmitJob job, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
     requireTable(path);
-    var statement =
-        new Queries.Statement(
-            job.getName(), Map.of(), Cutter.usualLimits(job.getProgram().getMemoryBytes()));
-    return new TableLoader(
-        names,
-        this,
-        tables,
-        jobs,
-        path,
-        () -> new ChangeDraft(queries, planner, statement, job, watcher),
-        watcher);
+    return new TableLoader(names, this, tables, jobs, path, drafts(planner, job, watcher), watcher);
   }
 
   /** What {@link #submit} would, if it would start a job. */

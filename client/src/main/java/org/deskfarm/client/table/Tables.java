@@ -258,7 +258,7 @@ public final class Tables {
       }
     }
     return new TableDescription(
-        files, input.vectors(), input.leftOut(), problems, version, !found.isEmpty());
+        files, input.sideFiles(), input.leftOut(), problems, version, !found.isEmpty());
   }
 
   private static NamedFile withSchema(NamedFile file, FoundSchema schema) {

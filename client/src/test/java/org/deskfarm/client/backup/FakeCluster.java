@@ -20,6 +20,7 @@ import org.deskfarm.core.store.state.Restoration;
 import org.deskfarm.format.object.ObjectBuffer;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.BackupHead;
+import org.deskfarm.format.wire.BackupNote;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Era;
 import org.deskfarm.format.wire.ErasFact;
@@ -109,8 +110,12 @@ final class FakeCluster implements BackupSource {
         BackupHead.newBuilder().setVersion(Restoration.VERSION).setTimeMillis(1000L * ++moments);
     return new BackupSource.Taken(
         new Moment(head.build(), List.of(part.build().toByteString())),
-        new BackupSource.History(Eras.of(eras.build()), eras.getBegunCount() > 1, restoring));
+        new BackupSource.History(Eras.of(eras.build()), eras.getBegunCount() > 1, restoring),
+        0);
   }
+
+  @Override
+  public void note(BackupNote note) {}
 
   @Override
   public List<ObjectRef> known(Collection<Long> ids) {

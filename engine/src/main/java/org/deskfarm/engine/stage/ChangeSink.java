@@ -1,5 +1,7 @@
 package org.deskfarm.engine.stage;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
@@ -9,12 +11,16 @@ import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.output.PartWriter;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.declared.ChangeColumns;
 import org.deskfarm.format.declared.DeadLines;
 import org.deskfarm.format.schema.ChunkRuns;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.FileSummary;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.TableChange;
+import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
@@ -25,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** A task's share of a change to a declared table: parts of the rows that are born, and vectors. */
 final class ChangeSink implements BlockSink {
   private static final long PART_BYTES = 256_000_000;
+  private static final List<ChangeColumns.Fate> FATES = List.of(ChangeColumns.Fate.values());
 
   private final Workload workload;
   private final TableChange change;
@@ -32,6 +39,7 @@ final class ChangeSink implements BlockSink {
   private final BitSet retired;
   private final RowBlock born;
   private final TaskOutput.Builder output = TaskOutput.newBuilder();
+  private final StringBuilder erasedKeys = new StringBuilder();
   private @Nullable RangedPart part;
   private LongSummaryStatistics hashes = new LongSummaryStatistics();
   private VectorChunk vectors = new VectorChunk();
@@ -49,22 +57,22 @@ final class ChangeSink implements BlockSink {
 
   @Override
   public void add(int map, RowBlock block) throws IOException {
-    long[] isBorn = change.getKills() ? block.columns().get(places.part()).nulls : null;
-    int[] news =
-        isBorn == null
-            ? new int[0]
-            : IntStream.range(0, block.rows()).filter(row -> isBorn[row] == 0).toArray();
-    if (isBorn == null || news.length == 0) {
-      addBorn(block);
-      return;
-    } else if (news.length < block.rows()) {
-      born.clear();
-      born.append(
-          block, IntStream.range(0, block.rows()).filter(row -> isBorn[row] != 0).toArray());
-      addBorn(born);
+    List<BlockColumn> columns = block.columns();
+    int[] kept = new int[block.rows()];
+    int count = 0;
+    for (int row = 0; row < block.rows(); row++) {
+      if (change.getKills() && columns.get(places.part()).nulls[row] == 0) {
+        addVector(columns, row);
+      } else if (isBorn(columns, row)) {
+        kept[count++] = row;
+      }
     }
-    for (int row : news) {
-      addVector(block.columns(), row);
+    if (count == block.rows()) {
+      addBorn(block);
+    } else if (count > 0) {
+      born.clear();
+      born.append(block, Arrays.copyOf(kept, count));
+      addBorn(born);
     }
   }
 
@@ -72,7 +80,28 @@ final class ChangeSink implements BlockSink {
   public TaskOutput.Builder finish() throws IOException {
     endPart();
     endVectors();
+    endErasedKeys();
     return output;
+  }
+
+  /** Counts the row, or notes the key that it stands for. */
+  private boolean isBorn(List<BlockColumn> columns, int row) {
+    ChangeColumns.Fate fate = FATES.get((int) columns.get(places.fate()).low[row]);
+    switch (fate) {
+      case REPLACES -> {}
+      case INSERTED -> output.setChangedRows(output.getChangedRows() + 1);
+      case BARRED -> output.setBarredRows(output.getBarredRows() + 1);
+      case REFUSED ->
+          throw new TaskException(
+              TaskFailure.Blame.INPUT, "The statement would give a row a key that was erased.");
+      case ERASED_KEY ->
+          erasedKeys
+              .append(columns.get(places.hash()).low[row])
+              .append(',')
+              .append(columns.get(places.source()).text(row))
+              .append('\n');
+    }
+    return fate == ChangeColumns.Fate.REPLACES || fate == ChangeColumns.Fate.INSERTED;
   }
 
   private void addBorn(RowBlock rows) throws IOException {
@@ -85,15 +114,10 @@ final class ChangeSink implements BlockSink {
       }
     }
     if (part == null) {
-      Workload.Builder numbered = workload.toBuilder();
-      numbered.getTaskBuilder().setAttempt(nextId());
-      part =
-          new RangedPart(numbered.build(), change.getDefinition().getColumnsList(), places.hash());
+      part = new RangedPart(forNextFile(), change.getDefinition().getColumnsList(), places.hash());
     }
     part.add(0, rows);
     Arrays.stream(rows.columns().get(places.hash()).low, 0, rows.rows()).forEach(hashes);
-    long inserted = Arrays.stream(rows.columns().get(places.inserted()).low, 0, rows.rows()).sum();
-    output.setChangedRows(output.getChangedRows() + inserted);
     if (part.bytes() >= PART_BYTES) {
       endPart();
     }
@@ -158,6 +182,26 @@ final class ChangeSink implements BlockSink {
       vectors.seal(workload, nextId(), output);
       vectors = new VectorChunk();
     }
+  }
+
+  private void endErasedKeys() throws IOException {
+    if (!erasedKeys.isEmpty()) {
+      var file = new PartWriter(forNextFile());
+      file.write(erasedKeys.toString().getBytes(US_ASCII));
+      List<Chunk> chunks = file.finish();
+      output
+          .addAllChunks(chunks)
+          .addWrittenBuilder()
+          .setChunks(chunks.size())
+          .setSummary(FileSummary.newBuilder().setRows(erasedKeys.toString().lines().count()))
+          .setTable(TableFile.newBuilder().setErasedKeys(true));
+    }
+  }
+
+  private Workload forNextFile() {
+    Workload.Builder numbered = workload.toBuilder();
+    numbered.getTaskBuilder().setAttempt(nextId());
+    return numbered.build();
   }
 
   private long nextId() {

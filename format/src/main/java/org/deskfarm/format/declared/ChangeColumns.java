@@ -18,6 +18,30 @@ public record ChangeColumns(int values) {
           TypedColumn.newBuilder().setName("part").setType(ColumnType.INTEGER).build(),
           TypedColumn.newBuilder().setName("vector").setType(ColumnType.VARCHAR).build());
 
+  /** Those of a file of erased keys: a key's hash, and the next 60 bits of the same digest. */
+  public static final List<TypedColumn> OF_ERASED_KEYS =
+      List.of(
+          TypedColumn.newBuilder().setName("hash").setType(ColumnType.BIGINT).build(),
+          TypedColumn.newBuilder().setName("rest").setType(ColumnType.BIGINT).build());
+
+  /** What becomes of a row that is no part's news. */
+  public enum Fate {
+    /** It takes another's place. */
+    REPLACES,
+    INSERTED,
+    /** It is left out, since its key was erased. */
+    BARRED,
+    /** The same for one that would take another's place, and so fails the statement. */
+    REFUSED,
+    /** It stands for an erased key, whose digest is in its hash and its source. */
+    ERASED_KEY;
+
+    /** As a query gives it. */
+    public int number() {
+      return List.of(values()).indexOf(this);
+    }
+  }
+
   public static ChangeColumns of(TableChange change) {
     return new ChangeColumns(change.getDefinition().getColumnsCount());
   }
@@ -32,8 +56,8 @@ public record ChangeColumns(int values) {
     return values + 1;
   }
 
-  /** Whether the row takes no other's place. */
-  public int inserted() {
+  /** See {@link Fate}. */
+  public int fate() {
     return values + 2;
   }
 
@@ -51,7 +75,12 @@ public record ChangeColumns(int values) {
     return values + 5;
   }
 
+  /** Whether it rewrites a table so that the rows of some keys are gone for good. */
+  public static boolean erases(TableChange change) {
+    return change.hasLineage() && change.getBaseCommit() != 0;
+  }
+
   public int count(TableChange change) {
-    return (change.getKills() ? vector() : inserted()) + 1;
+    return (change.getKills() ? vector() : fate()) + 1;
   }
 }

@@ -1,5 +1,10 @@
 package org.deskfarm.format.declared;
 
+import static java.util.stream.Collectors.joining;
+
+import java.util.HexFormat;
+import org.deskfarm.format.wire.TableFile;
+
 /**
  * The names in a table's folder. No name is used twice, so a recovery can put the files of any
  * number of versions side by side.
@@ -17,6 +22,7 @@ public final class TableNames {
 
   private static final String PART = "part-";
   private static final String VECTORS = "_dead-";
+  private static final String ERASED = "_erased-";
   private static final int DIGITS = 10;
 
   private TableNames() {}
@@ -41,17 +47,44 @@ public final class TableNames {
     return VECTORS + commit;
   }
 
-  public static boolean isOfVectors(String name) {
-    return name.startsWith(VECTORS);
+  /** A folder. */
+  public static String erasedKeys(long commit) {
+    return ERASED + commit;
   }
 
-  /** In that folder. */
-  public static String vectorFile(int number) {
+  /** Side files have rows, which only a change reads. */
+  public static boolean isSideFile(TableFile.KindCase kind) {
+    return kind == TableFile.KindCase.VECTORS || kind == TableFile.KindCase.ERASED_KEYS;
+  }
+
+  public static boolean isOfSideFiles(String folder) {
+    return folder.startsWith(VECTORS) || folder.startsWith(ERASED);
+  }
+
+  /** In such a folder. */
+  public static String sideFile(int number) {
     return padded(number, DIGITS) + ".csv";
   }
 
   public static String loads(long commit) {
     return "_loads-" + commit;
+  }
+
+  /**
+   * The folders in which syncs stage a table's files start so. They are at the top, where any user
+   * may write.
+   */
+  public static String stagingPrefix(long table) {
+    return "/_sync-" + letters(table) + "-";
+  }
+
+  /** For a staging folder's name, in which a digit could pass for a date. */
+  public static String letters(long bits) {
+    return HexFormat.of()
+        .toHexDigits(bits)
+        .chars()
+        .mapToObj(digit -> Character.toString('a' + Character.digit(digit, 16)))
+        .collect(joining());
   }
 
   private static String padded(long number, int width) {

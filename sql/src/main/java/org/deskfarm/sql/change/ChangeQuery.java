@@ -6,57 +6,92 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.deskfarm.format.declared.ChangeColumns.Fate;
 import org.deskfarm.format.declared.TableNames;
-import org.deskfarm.format.wire.TableDefinition;
 import org.deskfarm.query.SqlText;
 
 /** The SELECT that a change runs as. Its columns are those of {@code ChangeColumns}. */
 public final class ChangeQuery {
+  private static final String NO_NEWS = ", NULL::INTEGER, NULL::INTEGER[], NULL::VARCHAR";
+
   private ChangeQuery() {}
 
   /**
-   * Gives the SELECT that stands for a change.
+   * What a change reads beside the rows.
    *
    * @param vectors the path of the table's vectors, if it has any
+   * @param erased the keys that no row may be born with
+   * @param notesErased whether it stores those anew
    */
+  public record Beside(Optional<String> vectors, ErasedKeys erased, boolean notesErased) {}
+
+  /** Gives the SELECT that stands for a change. */
   public static String of(
-      ChangedTable table,
-      RowChanges changes,
-      Optional<String> vectors,
-      RowChanges.Describer describer)
+      ChangedTable table, RowChanges changes, Beside beside, RowChanges.Describer describer)
       throws IOException, InterruptedException {
     String rows = changes.select(table, describer);
-    TableDefinition definition = table.definition();
-    int width = table.width();
-    boolean sorted = definition.hasClusterKey() && changes.bears();
-    String born =
-        "SELECT %s, %s, %s IS NULL"
-            .formatted(
-                IntStream.rangeClosed(0, width).mapToObj(ChangedTable::item).collect(joining(", ")),
-                sorted
-                    ? ChangedTable.hash(ChangedTable.item(definition.getClusterKey()))
-                    : "0::BIGINT",
-                ChangedTable.item(width + 1));
-    String order = sorted ? " ORDER BY " + (width + 2) : "";
+    boolean sorted = table.definition().hasClusterKey() && changes.bears();
+    String order = sorted ? " ORDER BY " + (table.width() + 2) : "";
+    ErasedKeys barring = sorted && changes.bringsKeys(table) ? beside.erased : ErasedKeys.NONE;
     if (!changes.kills()) {
-      return born + " FROM (" + rows + ")" + order;
+      return born(table, "(" + rows + ")", "", barring, sorted)
+          + (beside.notesErased ? noted(table, beside.erased) : "")
+          + order;
     }
-    String news = news(table, vectors, sorted);
+    String news = news(table, beside.vectors, sorted);
     return "WITH \"the changes\" AS (%s) %s%s"
         .formatted(
             rows,
             changes.bears()
-                ? "%s, NULL::INTEGER, NULL::INTEGER[], NULL::VARCHAR FROM \"the changes\" WHERE %s UNION ALL %s"
-                    .formatted(born, ChangedTable.item(width + 2), news)
+                ? "%s WHERE %s UNION ALL %s"
+                    .formatted(
+                        born(table, "\"the changes\"", NO_NEWS, barring, sorted),
+                        ChangedTable.item(table.width() + 2),
+                        news)
                 : news,
             order);
+  }
+
+  private static String born(
+      ChangedTable table, String rows, String more, ErasedKeys erased, boolean sorted) {
+    String key = ChangedTable.item(table.definition().getClusterKey());
+    String fate = fate(table, Fate.INSERTED, Fate.REPLACES);
+    boolean bars = !erased.equals(ErasedKeys.NONE);
+    return "SELECT %s, %s, %s%s FROM %s%s"
+        .formatted(
+            IntStream.rangeClosed(0, table.width())
+                .mapToObj(ChangedTable::item)
+                .collect(joining(", ")),
+            sorted ? ChangedTable.hash(key) : "0::BIGINT",
+            bars
+                ? "CASE WHEN erased.hash IS NULL THEN %s ELSE %s END"
+                    .formatted(fate, fate(table, Fate.BARRED, Fate.REFUSED))
+                : fate,
+            more,
+            rows,
+            bars ? " LEFT JOIN " + erased.matching(key) : "");
+  }
+
+  private static String fate(ChangedTable table, Fate ofNew, Fate ofReplacing) {
+    return "CASE WHEN %s IS NULL THEN %d ELSE %d END"
+        .formatted(ChangedTable.item(table.width() + 1), ofNew.number(), ofReplacing.number());
+  }
+
+  private static String noted(ChangedTable table, ErasedKeys erased) {
+    return erased.equals(ErasedKeys.NONE)
+        ? ""
+        : " UNION ALL SELECT %s, rest, hash, %d FROM (%s)"
+            .formatted(
+                String.join(", ", table.newRow(List.of(), List.of())),
+                Fate.ERASED_KEY.number(),
+                erased.query());
   }
 
   /** One row for each part, so that any task can write that part's vector. */
   private static String news(ChangedTable table, Optional<String> vectors, boolean sorted) {
     String dying = ChangedTable.item(table.width() + 1);
     return """
-    SELECT %1$s, NULL::BIGINT, %2$s, false, part, list(line ORDER BY line) FILTER (line IS NOT NULL), max(vector)
+    SELECT %1$s, NULL::BIGINT, %2$s, 0, part, list(line ORDER BY line) FILTER (line IS NOT NULL), max(vector)
     FROM (
       SELECT (%3$s >> %4$d)::INTEGER AS part, (%3$s & %5$d)::INTEGER AS line, NULL::VARCHAR AS vector
       FROM "the changes" WHERE %3$s IS NOT NULL %6$s)

@@ -33,6 +33,20 @@ public record ChangedTable(String path, TableDefinition definition) {
     return "coalesce(('0x' || left(md5(%s::VARCHAR), 15))::BIGINT, 0)".formatted(key);
   }
 
+  /** The next 60 bits of the same digest. With the hash, they stand for a key that was erased. */
+  static String rest(String key) {
+    return "('0x' || substr(md5(%s::VARCHAR), 16, 15))::BIGINT".formatted(key);
+  }
+
+  /** The name under which it has its dead rows too. */
+  public String nameWithDead() {
+    return path + " (with its dead rows)";
+  }
+
+  public TypedColumn key() {
+    return definition.getColumns(definition.getClusterKey());
+  }
+
   static String column(String alias, String name) {
     return alias + "." + SqlText.identifier(name);
   }

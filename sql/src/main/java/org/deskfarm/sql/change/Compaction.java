@@ -16,6 +16,26 @@ public sealed interface Compaction extends RowChanges {
     return true;
   }
 
+  @Override
+  default boolean bringsKeys(ChangedTable table) {
+    return this instanceof OfErased;
+  }
+
+  /** The rows of the parts that have erased keys, of which there may be none. */
+  record OfErased(List<Integer> parts) implements Compaction {
+    @Override
+    public boolean kills() {
+      return false;
+    }
+
+    @Override
+    public String select(ChangedTable table, Describer describer) {
+      return "%s WHERE %s"
+          .formatted(
+              moving(table, ChangedTable.NO_NUMBER), parts.isEmpty() ? "false" : isIn(parts));
+    }
+  }
+
   /** All the rows of some parts, or of every part if none is given. They keep their order. */
   record OfParts(List<Integer> parts) implements Compaction {
     @Override

@@ -24,6 +24,11 @@ record Correction(
   }
 
   @Override
+  public boolean bringsKeys(ChangedTable table) {
+    return set != null && ChangedTable.placeIn(set.columns(), table.key().getName()) >= 0;
+  }
+
+  @Override
   public String select(ChangedTable table, Describer describer) {
     String start =
         set == null

@@ -16,6 +16,11 @@ public interface RowChanges {
   /** Whether any may be born. */
   boolean bears();
 
+  /** Whether any that is born may have a key which the table has had erased. */
+  default boolean bringsKeys(ChangedTable table) {
+    return bears();
+  }
+
   /** A query whose rows are those of {@link ChangedTable#row}. */
   String select(ChangedTable table, Describer describer) throws IOException, InterruptedException;
 }

@@ -39,7 +39,7 @@ public final class FileNames {
   }
 
   static QueryTable shown(QueryTable table) {
-    return table.getOfVectors()
+    return table.getOfSideFiles()
             || !table.getPathColumn().isEmpty()
             || table.getColumnsList().stream()
                 .anyMatch(column -> column.getName().equalsIgnoreCase(COLUMN))

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.schema.Doubt;
 import org.deskfarm.format.schema.FolderColumns;
 import org.deskfarm.format.schema.TableSchema;
@@ -48,9 +49,12 @@ public final class QueryTables {
         QueryTable.newBuilder()
             .setPath(path)
             .setRows(schema.rows())
-            .setOfVectors(
+            .setOfSideFiles(
                 schema.files().stream()
-                    .anyMatch(each -> each.file().getManifest().getTable().hasVectors()))
+                    .anyMatch(
+                        each ->
+                            TableNames.isSideFile(
+                                each.file().getManifest().getTable().getKindCase())))
             .setBytes(
                 schema.files().stream()
                     .mapToLong(each -> TableSchema.asRead(each.file()).getSize())

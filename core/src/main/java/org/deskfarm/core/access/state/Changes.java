@@ -94,6 +94,10 @@ public final class Changes {
       case CHANGE_RIGHTS -> describe(change.getChangeRights());
       case CHANGE_SNAPSHOT -> describe(change.getChangeSnapshot());
       case RESTORE_STEP -> change.getRestoreStep().hasFinish() ? "restore a backup" : "";
+      case NOTE_BACKUP ->
+          change.getNoteBackup().getForget()
+              ? "forget the backups in " + change.getNoteBackup().getFolder().getPath()
+              : "";
       case SALVAGE -> "bring back files from their tags";
       case DISCARD_UNNAMED -> "discard unnamed objects";
       default -> "";

@@ -111,8 +111,9 @@ public final class Admission {
                 ? submission.getDeferredBuilder()
                 : submission.getAdmittedBuilder())
             .addAllInputReaders(fetched.readers())
-            .addAllVersions(fetched.versions());
-        if (!output.isEmpty() && TableChanges.writeOf(typed) != TableWrite.CHANGES_TABLE) {
+            .addAllVersions(fetched.versions())
+            .addAllTablesRead(TableChanges.tablesRead(fetched.origins(), jobs.histories()));
+        if (!output.isEmpty() && !TableChanges.altersTable(typed)) {
           Admitted admitted =
               submission.hasDeferred() ? submission.getDeferred() : submission.getAdmitted();
           storage.checkOutputKeepsOwner(output, user, admitted.getInputReadersList());
@@ -318,12 +319,13 @@ public final class Admission {
     return input;
   }
 
-  private static Admitted.Builder choose(SubmitJob job, Selection.Input input) {
+  private Admitted.Builder choose(SubmitJob job, Selection.Input input) {
     ChosenFiles ids = input.files().ids();
     return Admitted.newBuilder()
         .setInput(ids)
         .addAllInputReaders(input.readers())
         .addAllVersions(input.versions())
+        .addAllTablesRead(TableChanges.tablesRead(input.origins(), jobs.histories()))
         .setFingerprint(
             job.getToken().isEmpty() ? ByteString.EMPTY : SubmitTokens.fingerprint(job, ids))
         .addAllLeftOut(input.leftOut())
@@ -496,13 +498,14 @@ public final class Admission {
     String output = job.getOutput();
     // A statement may read the table that it changes or replaces.
     TableWrite write = TableChanges.writeOf(job);
-    if (write == TableWrite.CHANGES_TABLE) {
+    if (TableChanges.altersTable(job)) {
       return;
     }
     Predicate<String> itself =
         path ->
             write == TableWrite.MAKES_TABLE
-                && Spellings.composed(Paths.tidyPattern(path)).equals(Spellings.composed(output));
+                && Spellings.composed(TableChanges.tableOf(path))
+                    .equals(Spellings.composed(output));
     for (String named : paths) {
       if (Paths.within(named, output) && !itself.test(named)) {
         throw new Refused(

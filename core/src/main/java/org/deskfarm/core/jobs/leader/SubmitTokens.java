@@ -16,7 +16,6 @@ import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.SubmitJob;
-import org.deskfarm.format.wire.TableWrite;
 import org.jspecify.annotations.Nullable;
 
 /** A token stands for one job on one frozen input, for as long as that job's output is in place. */
@@ -93,8 +92,7 @@ final class SubmitTokens {
     for (JobHistory earlier : namesakes) {
       String output = earlier.status().getOutput();
       boolean running = earlier.state() == JobState.RUNNING;
-      if (TableChanges.writeOf(job) == TableWrite.CHANGES_TABLE
-          && (running || earlier.state() == JobState.COMMITTED)) {
+      if (TableChanges.altersTable(job) && (running || earlier.state() == JobState.COMMITTED)) {
         // It is made once, however the table has changed since.
         if (earlier.fingerprint().equals(fingerprint)) {
           return Optional.of(earlier);

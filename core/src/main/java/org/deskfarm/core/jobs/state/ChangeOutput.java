@@ -1,7 +1,11 @@
 package org.deskfarm.core.jobs.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.core.store.state.TableCommits;
 import org.deskfarm.format.declared.ChangeColumns;
@@ -10,7 +14,9 @@ import org.deskfarm.format.wire.FileSummary;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.PartVectors;
+import org.deskfarm.format.wire.QueryStatus;
 import org.deskfarm.format.wire.TableChange;
+import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TypedColumn;
 import org.deskfarm.format.wire.Winner;
@@ -36,10 +42,19 @@ final class ChangeOutput {
         : null;
   }
 
-  static long changedRows(LoggedJob stage) {
-    return stage.spec.getProgram().getStage().getChange().hasCompactedTo()
-        ? 0
-        : stage.winners.parts().stream().mapToLong(part -> part.getOutput().getChangedRows()).sum();
+  static void countRows(LoggedJob stage, QueryStatus.Builder query) {
+    TableChange change = stage.spec.getProgram().getStage().getChange();
+    if (ChangeColumns.erases(change)) {
+      query.setChangedRows(sum(stage, TaskOutput::getBarredRows));
+    } else if (!change.hasCompactedTo()) {
+      query
+          .setChangedRows(sum(stage, TaskOutput::getChangedRows))
+          .setBarredRows(sum(stage, TaskOutput::getBarredRows));
+    }
+  }
+
+  private static long sum(LoggedJob stage, ToLongFunction<TaskOutput> figure) {
+    return stage.winners.parts().stream().map(Winner::getOutput).mapToLong(figure).sum();
   }
 
   /** Why it can't commit, or null. Its reservation keeps out all but a move or a removal. */
@@ -58,7 +73,7 @@ final class ChangeOutput {
   private static boolean describesItsChunks(TaskOutput output) {
     for (WrittenFile file : output.getWrittenList()) {
       PartVectors vectors = file.getTable().getVectors();
-      if (file.getTable().hasPart()
+      if (file.getTable().hasPart() || file.getTable().hasErasedKeys()
           ? file.getChunks() < 1
           : !file.getTable().hasVectors()
               || file.getChunks() != 1
@@ -74,9 +89,12 @@ final class ChangeOutput {
   /** If no row has died, the table's vectors stay as they are. */
   List<NamedFile> files() {
     Manifest empty = withoutRows(change.getDefinition().getColumnsList());
-    Manifest noVectors = withoutRows(ChangeColumns.OF_VECTORS);
-    boolean killed =
-        stage.winners.parts().stream().anyMatch(part -> part.getOutput().getKilledRows() > 0);
+    Map<TableFile.KindCase, Manifest> blanks =
+        Map.of(
+            TableFile.KindCase.PART, empty,
+            TableFile.KindCase.VECTORS, withoutRows(ChangeColumns.OF_VECTORS),
+            TableFile.KindCase.ERASED_KEYS, withoutRows(ChangeColumns.OF_ERASED_KEYS));
+    boolean killed = sum(stage, TaskOutput::getKilledRows) > 0;
     List<Manifest> written = new ArrayList<>();
     for (Winner winner : stage.winners.parts()) {
       int next = 0;
@@ -84,19 +102,22 @@ final class ChangeOutput {
         List<Chunk> chunks =
             winner.getOutput().getChunksList().subList(next, next + file.getChunks());
         next += chunks.size();
-        if (killed || file.getTable().hasPart()) {
+        if (killed || !file.getTable().hasVectors()) {
           written.add(
-              (file.getTable().hasPart() ? empty : noVectors)
-                  .toBuilder()
-                      .addAllChunks(chunks)
-                      .setSize(chunks.stream().mapToLong(Chunk::getLength).sum())
-                      .setSummary(file.getSummary())
-                      .setTable(file.getTable())
-                      .build());
+              requireNonNull(blanks.get(file.getTable().getKindCase())).toBuilder()
+                  .addAllChunks(chunks)
+                  .setSize(chunks.stream().mapToLong(Chunk::getLength).sum())
+                  .setSummary(file.getSummary())
+                  .setTable(file.getTable())
+                  .build());
         }
       }
     }
-    return tables.files(stage.spec.getOutput(), change, StageIds.shown(stage.id()), written, empty);
+    return tables.files(
+        stage.spec.getOutput(),
+        change,
+        new TableCommits.Written(
+            StageIds.shown(stage.id()), written, empty, sum(stage, TaskOutput::getBarredRows) > 0));
   }
 
   private Manifest withoutRows(List<TypedColumn> columns) {

@@ -42,7 +42,7 @@ public final class JobHistories {
     return history;
   }
 
-  @Nullable JobHistory get(long job) {
+  public @Nullable JobHistory get(long job) {
     return recent.getOrDefault(job, archived.get(job));
   }
 

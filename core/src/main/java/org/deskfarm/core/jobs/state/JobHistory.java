@@ -11,6 +11,7 @@ import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.FileMarks;
 import org.deskfarm.core.store.state.Footprint;
 import org.deskfarm.core.store.state.GoneFiles;
+import org.deskfarm.core.store.state.TableReads;
 import org.deskfarm.format.CounterLimits;
 import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.AttemptDone;
@@ -214,7 +215,17 @@ public final class JobHistory {
         Stream.concat(admitted.getVersionsList().stream(), recipe.getVersionsList().stream())
             .distinct()
             .toList();
-    recipe = recipe.toBuilder().clearVersions().addAllVersions(versions).build();
+    var tables =
+        TableReads.oldest(
+            Stream.concat(
+                admitted.getTablesReadList().stream(), recipe.getTablesReadList().stream()));
+    recipe =
+        recipe.toBuilder()
+            .clearVersions()
+            .addAllVersions(versions)
+            .clearTablesRead()
+            .addAllTablesRead(tables)
+            .build();
     endWait(time);
     status
         .setInputBytes(input.bytes() + admitted.getSkippedFileBytes())

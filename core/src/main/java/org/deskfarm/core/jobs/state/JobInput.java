@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.DeadRows;
@@ -20,7 +21,6 @@ import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.StageProgram;
 import org.deskfarm.format.wire.SubmitJob;
-import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.query.StageSources;
 
@@ -107,12 +107,12 @@ public final class JobInput {
     likelyFiles = new int[Math.clamp((long) STRETCHES_PER_FILE * files.count(), 1, MOST_STRETCHES)];
   }
 
-  /** A table's vectors are among its files so that they are kept. */
+  /** A table's side files are among its files so that they are kept. */
   private boolean hasRows(int file, StageProgram stage) {
-    return files.manifest(file).inTable() != TableFile.KindCase.VECTORS
+    return !TableNames.isSideFile(files.manifest(file).inTable())
         || (stage.getFirstFilesCount() > 0
             && StageSources.shared(stage.getSql().getMaps(runOf(file, fragmentStarts)))
-                .filter(source -> stage.getTables(source.getTable()).getOfVectors())
+                .filter(source -> stage.getTables(source.getTable()).getOfSideFiles())
                 .isPresent());
   }
 

@@ -59,6 +59,7 @@ public final class JobTable {
     this.storage = storage;
     queries = new LoggedQueries(storage, running, this::ended);
     storage.onPurged(purges::purged, purges::inUse);
+    storage.findReadersWith(purges::readers);
     storage.includeInBackups(new JobReports(this));
     lastJob = image.getLastJob();
     image.getJobsList().forEach(this::enter);
@@ -528,6 +529,7 @@ public final class JobTable {
             .addAllInputs(spec.getInputsList())
             .setStatement(spec.getProgram().getQuery().getStatement())
             .addAllVersions(submission.getDeferred().getVersionsList())
+            .addAllTablesRead(submission.getDeferred().getTablesReadList())
             .putAllParameters(spec.getProgram().getParametersMap());
     return histories.add(
         JobImage.newBuilder()

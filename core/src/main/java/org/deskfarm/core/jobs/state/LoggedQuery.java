@@ -229,7 +229,7 @@ public final class LoggedQuery {
   void stageEnded(LoggedJob job) {
     history.absorb(job.history);
     if (job.history.state() == JobState.COMMITTED && job.spec.getProgram().getStage().hasChange()) {
-      history.query().setChangedRows(ChangeOutput.changedRows(job));
+      ChangeOutput.countRows(job, history.query());
     }
     if (job.history.state() == JobState.COMMITTED && !job.publishes()) {
       StageImage.Builder stage = stage(job.id()).toBuilder().setSerialAtCommit(serial);

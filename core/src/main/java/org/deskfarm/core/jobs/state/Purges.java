@@ -1,6 +1,8 @@
 package org.deskfarm.core.jobs.state;
 
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -9,6 +11,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.GoneFiles;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.TableRead;
 import org.jspecify.annotations.Nullable;
 
 /** What becomes of all that jobs have of a file, when it goes for good. */
@@ -52,6 +55,16 @@ final class Purges {
         ended(job);
       }
     }
+  }
+
+  /** See {@link TableReads.Readers}. */
+  Map<Long, Boolean> readers(Predicate<TableRead> wanted) {
+    Map<Long, Boolean> found = new TreeMap<>();
+    jobs.histories()
+        .all()
+        .filter(job -> job.recipe().getTablesReadList().stream().anyMatch(wanted))
+        .forEach(job -> found.put(job.id(), jobs.inUse(job.id())));
+    return found;
   }
 
   /** Whether their going would cost a job its start, its retry or its answer. */

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.QueryPlan;
@@ -21,7 +22,6 @@ import org.deskfarm.format.wire.SqlSource;
 import org.deskfarm.format.wire.StageProgram;
 import org.deskfarm.format.wire.StageStart;
 import org.deskfarm.format.wire.SubmitJob;
-import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.query.StageSources;
 
 /** Makes an ordinary job of a query's stage, from the files that the query holds. */
@@ -59,7 +59,11 @@ public final class StageSpecs {
     if (program.getAnswer() && !whole.getOutput().isEmpty()) {
       stage.setPublishes(true);
       if (query.plan().hasChange()) {
-        stage.setChange(query.plan().getChange());
+        stage.setChange(
+            query.plan().getChange().toBuilder()
+                .clearMadeFrom()
+                .addAllMadeFrom(query.history.recipe().getTablesReadList())
+                .setSubmittedMillis(query.history.view().getSubmittedMillis()));
       } else if (query.plan().hasParquet() && whole.getShippedCount() == 0) {
         stage.setParquet(query.plan().getParquet());
       }
@@ -140,8 +144,8 @@ public final class StageSpecs {
   }
 
   private static boolean hasRows(LoggedQuery query, SqlSource source, PackedManifest file) {
-    return file.inTable() != TableFile.KindCase.VECTORS
-        || query.plan().getTables(source.getTable()).getOfVectors();
+    return !TableNames.isSideFile(file.inTable())
+        || query.plan().getTables(source.getTable()).getOfSideFiles();
   }
 
   /** The size of the {@link #input} that is not skipped. */

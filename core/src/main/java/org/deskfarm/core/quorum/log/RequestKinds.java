@@ -23,6 +23,7 @@ public final class RequestKinds {
                 BACKUP,
                 LIST_SNAPSHOTS,
                 LIST_STAMPS,
+                LIST_ERASURES,
                 VERSION_OF,
                 LIST_USAGE,
                 KIND_NOT_SET ->

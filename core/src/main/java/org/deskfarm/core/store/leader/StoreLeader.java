@@ -61,6 +61,7 @@ public final class StoreLeader implements SessionManager.Listener {
   private final ReplicaReports replicaReports;
   private final DepartureLog departureLog;
   private final RoomLog roomLog;
+  private final SweepLog sweepLog;
   private final StrandedCopies stranded;
   private final Demands demands;
   private final WaitingPuts waitingPuts;
@@ -100,6 +101,7 @@ public final class StoreLeader implements SessionManager.Listener {
     var memory = new MemoryLimit(catalogue, log);
     var quotas = new QuotaKeeper(loop, catalogue, members, this::abortPut, this::dropCode);
     roomLog = new RoomLog(loop, members);
+    sweepLog = new SweepLog(catalogue, members, recorder);
     var decisions =
         new Decisions(catalogue, members, locator, memory, new PutQuotas(catalogue.puts, quotas));
     waitingPuts = new WaitingPuts(catalogue.puts, replicaReports.tagger.confirmations);
@@ -114,7 +116,8 @@ public final class StoreLeader implements SessionManager.Listener {
             replicaReports,
             demands,
             memory,
-            quotas);
+            quotas,
+            sweepLog);
     forJobs =
         new StoreForJobs(
             catalogue,
@@ -185,7 +188,8 @@ public final class StoreLeader implements SessionManager.Listener {
     // Deferred work advances by one batch with each record of time.
     if (unloggedMillis >= CLOCK_STEP_MILLIS
         || catalogue.holdings.deferred.pending()
-        || roomLog.hasNewcomers()) {
+        || roomLog.hasNewcomers()
+        || sweepLog.hasNews(now)) {
       logTime();
       abortSilentPutsIfFull();
       replicaReports.repairer.regrouper.look();
@@ -333,6 +337,7 @@ public final class StoreLeader implements SessionManager.Listener {
             .setMillis(unloggedMillis)
             .addAllAway(away)
             .addAllRooms(roomLog.changes())
+            .addAllSwept(sweepLog.news())
             .addAllRead(demands.takeUnloggedReads());
     unloggedMillis = 0;
     // One of them may be back before the record is applied.

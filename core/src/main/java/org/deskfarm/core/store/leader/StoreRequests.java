@@ -29,6 +29,7 @@ final class StoreRequests {
   private final Demands demands;
   private final MemoryLimit memory;
   private final QuotaKeeper quotas;
+  private final SweepLog sweeps;
 
   StoreRequests(
       Catalogue catalogue,
@@ -39,7 +40,8 @@ final class StoreRequests {
       ReplicaReports replicaReports,
       Demands demands,
       MemoryLimit memory,
-      QuotaKeeper quotas) {
+      QuotaKeeper quotas,
+      SweepLog sweeps) {
     this.catalogue = catalogue;
     this.sessionManager = sessionManager;
     this.queries = queries;
@@ -49,6 +51,7 @@ final class StoreRequests {
     this.demands = demands;
     this.memory = memory;
     this.quotas = quotas;
+    this.sweeps = sweeps;
   }
 
   /** Answers the call, now or later, or throws {@link Refused}. */
@@ -60,6 +63,7 @@ final class StoreRequests {
         || request.hasSalvage()
         || request.hasDiscardUnnamed()
         || request.hasBackup()
+        || request.hasNoteBackup()
         || request.hasRestoreStep()) {
       if (call.caller().role() != Identity.Role.ADMIN) {
         throw new Refused(FORBIDDEN, "only an administrator may do that");
@@ -94,7 +98,9 @@ final class StoreRequests {
       case LIST_USAGE -> queries.usage(quotas, call);
       case SHOW_RIGHTS -> queries.showRights(request.getShowRights(), call);
       case LIST_SNAPSHOTS -> queries.snapshots(request.getListSnapshots(), call);
-      case BACKUP -> queries.backUp(call, memory);
+      case LIST_ERASURES -> sweeps.report(request.getListErasures(), call);
+      case BACKUP -> sweeps.refreshAll(call, () -> queries.backUp(call, memory));
+      case NOTE_BACKUP -> change(call, record.setNoteBackup(request.getNoteBackup()));
       case NEXT_PAGE -> queries.nextPage(request.getNextPage(), call);
       case PLACE -> queries.place(request.getPlace(), call);
       case LOCATE -> {

@@ -44,6 +44,9 @@ public final class Member {
   /** What its last inventory had beyond the catalogue, and may not be garbage. */
   public final LongList strays = new LongArrayList();
 
+  /** The last {@code Sweeps.serial} at which its disk had nothing that may have been purged. */
+  public long sweptAt;
+
   /** The objects of which it has a tag that only a lost history could judge, as last listed. */
   public final LongList unnamedTags = new LongArrayList();
 

@@ -105,6 +105,7 @@ public final class Reconciler {
     } else if (difference == excused) {
       // The disk has only what is excused beyond the catalogue, so other trimmed copies are gone.
       trimmed.retainAll(member.strays);
+      noteSwept();
       agree();
     } else if (!member.reconciled
         || now - mismatchChangedAt
@@ -113,6 +114,15 @@ public final class Reconciler {
             >= Math.max(
                 ANY_MISMATCH_MILLIS, ANY_MISMATCH_MILLIS_PER_OBJECT * table.count(member.peer))) {
       askForInventory();
+    }
+  }
+
+  /** What is set aside, or was named only by a lost history, may have erased rows. */
+  private void noteSwept() {
+    if (member.sweptAt < catalogue.sweeps.serial()
+        && member.session.disk().getSetAside() == 0
+        && member.strays.longStream().noneMatch(catalogue.leases::isUndecided)) {
+      member.sweptAt = catalogue.sweeps.serial();
     }
   }
 

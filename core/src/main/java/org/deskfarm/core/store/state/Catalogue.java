@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -53,6 +54,8 @@ public final class Catalogue implements JobStorage {
   public final Puts puts = new Puts(clock, leases, objects, holdings, names, code);
 
   public final Restoration restoration = new Restoration(this, outputs);
+  public final Sweeps sweeps = new Sweeps(holdings, inputs, peers);
+  TableReads.Readers tableReaders = _ -> Map.of();
   private LongSupplier footprintBesides = () -> 0;
 
   public static Catalogue restore(List<ByteString> snapshot) {
@@ -71,6 +74,7 @@ public final class Catalogue implements JobStorage {
     catalogue.code.load(in);
     catalogue.puts.load(in);
     catalogue.restoration.load(in);
+    catalogue.sweeps.load(in);
     return catalogue;
   }
 
@@ -88,6 +92,7 @@ public final class Catalogue implements JobStorage {
     code.save(out);
     puts.save(out);
     restoration.save(out);
+    sweeps.save(out);
     return out.finish();
   }
 
@@ -98,6 +103,7 @@ public final class Catalogue implements JobStorage {
   public void recovered(RandomGenerator random) {
     leases.recovered(random);
     holdings.recovered();
+    sweeps.recovered();
     trash.hold();
     holdings.eras.newEdition(random.nextLong());
   }
@@ -217,6 +223,8 @@ public final class Catalogue implements JobStorage {
       case CHANGE_RIGHTS -> tell(reply, new Rights(names).apply(record.getChangeRights(), user));
       case CHANGE_SNAPSHOT -> names.snapshots.apply(record.getChangeSnapshot(), user);
       case SNAPSHOT_COPIED -> new SnapshotCopies(this).apply(record.getSnapshotCopied());
+      case BEGIN_SWEEP -> sweeps.begin(record.getBeginSweep());
+      case NOTE_BACKUP -> sweeps.apply(record.getNoteBackup(), clock.date);
       case RESTORE_STEP -> restoration.apply(record.getRestoreStep(), user);
       case SALVAGE -> new Salvages(this).apply(record.getSalvage(), user);
       case DISCARD_UNNAMED -> {
@@ -256,6 +264,11 @@ public final class Catalogue implements JobStorage {
   @Override
   public void includeInBackups(EndedJobs jobs) {
     restoration.include(jobs);
+  }
+
+  @Override
+  public void findReadersWith(TableReads.Readers readers) {
+    tableReaders = readers;
   }
 
   @Override
@@ -492,6 +505,7 @@ public final class Catalogue implements JobStorage {
       inputs.step();
     }
     trash.expire();
+    sweeps.timePassed(passed.getSweptList());
     code.expire();
     puts.expire();
   }

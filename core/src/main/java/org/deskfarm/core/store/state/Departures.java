@@ -69,6 +69,7 @@ public final class Departures {
     }
     for (PeerRecord peer : leaving) {
       peer.info = peer.info.toBuilder().clearDraining().build();
+      peer.sweptAt = Sweeps.NEVER_AWAITED;
       catalogue.peers.lose(peer);
       catalogue.holdings.lose(peer);
     }

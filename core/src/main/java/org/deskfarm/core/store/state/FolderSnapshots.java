@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.state;
 
+import static java.util.Objects.requireNonNull;
 import static org.deskfarm.core.store.state.Spellings.composed;
 import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -294,7 +296,7 @@ public final class FolderSnapshots {
     put(fact, snapshot.node);
   }
 
-  /** Rises whenever one is removed. It is not saved. */
+  /** Rises whenever one gives up files. It is not saved. */
   public long removals() {
     return removals;
   }
@@ -399,6 +401,27 @@ public final class FolderSnapshots {
           : notOwn(path, gone.owner());
     }
     kept.remove(composed(gone.readAs()));
+    release(gone);
+  }
+
+  /** Has the folder at a path in a snapshot changed, which only an erasure may do. */
+  void revise(String path, Consumer<Inode> change) {
+    diverge(requireNonNull(holding(path)));
+    Kept old = requireNonNull(holding(path));
+    Inode copy = old.node.sharingFiles(old.owner());
+    List<String> way = requireNonNull(Spellings.wayIn(copy, old.path(), path));
+    change.accept(requireNonNull(copy.find(way)));
+    // A second copy has the right sizes all the way up.
+    Inode next = copy.sharingFiles(old.owner());
+    SnapshotFact.Builder fact = old.fact.toBuilder();
+    fact.getEntryBuilder().setSize(next.toEntry(path).getSize()).setVersion(next.version());
+    List<Inode> added = next.files().filter(file -> file.snapshots == 0).toList();
+    enter(fact, next);
+    added.forEach(this::keeps);
+    release(old);
+  }
+
+  private void release(Kept gone) {
     footprint -= weigh(gone.node);
     removals++;
     List<Inode> unkept = new ArrayList<>();

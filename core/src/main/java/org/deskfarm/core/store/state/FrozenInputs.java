@@ -63,6 +63,11 @@ final class FrozenInputs {
     return byJob.entrySet().stream().filter(each -> !each.getValue().ended).map(Map.Entry::getKey);
   }
 
+  /** Whether a job that has ended has yet to let go of all its files. */
+  boolean anyEnded() {
+    return byJob.values().stream().anyMatch(input -> input.ended);
+  }
+
   long footprint() {
     return byJob.values().stream().mapToLong(input -> input.footprint).sum();
   }

@@ -95,6 +95,9 @@ public interface JobStorage {
 
   TableCommits tables();
 
+  /** For the reports of erasures. */
+  void findReadersWith(TableReads.Readers readers);
+
   /**
    * For the leader: the rights that {@link #planOutput} asks for, of a name that may be reserved.
    */

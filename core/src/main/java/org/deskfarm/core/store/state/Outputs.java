@@ -40,8 +40,7 @@ final class Outputs {
   Reservation plan(String path, Identity user, boolean replace, TableWrite write) {
     Inode old = names.find(path);
     boolean onTable =
-        write == TableWrite.CHANGES_TABLE
-            || (write == TableWrite.MAKES_TABLE && replace && TableFolder.is(old));
+        alters(write) || (write == TableWrite.MAKES_TABLE && replace && TableFolder.is(old));
     if (onTable) {
       tables.checkWritable(path, user, write);
     } else {
@@ -66,6 +65,10 @@ final class Outputs {
         .setReplace(replace)
         .setTable(write)
         .build();
+  }
+
+  private static boolean alters(TableWrite write) {
+    return write == TableWrite.CHANGES_TABLE || write == TableWrite.ERASES_FROM_TABLE;
   }
 
   /** Checks again, since the tree may have changed since the leader planned this. */
@@ -124,7 +127,7 @@ final class Outputs {
 
   CommitDraft draft(String path, String submitter, List<NamedFile> files, Preparation preparation) {
     Reservation reservation = names.reservations.at(path);
-    if (reservation.getTable() == TableWrite.CHANGES_TABLE) {
+    if (alters(reservation.getTable())) {
       return tables.draft(path, submitter, files, preparation);
     }
     // Release 0.1.0 noted only the path.
@@ -163,7 +166,7 @@ final class Outputs {
   }
 
   void publish(String path, String submitter, List<NamedFile> files, Preparation preparation) {
-    if (names.reservations.at(path).getTable() == TableWrite.CHANGES_TABLE) {
+    if (alters(names.reservations.at(path).getTable())) {
       tables.publish(path, submitter, files, preparation);
       return;
     }

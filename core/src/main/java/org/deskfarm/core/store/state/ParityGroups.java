@@ -112,6 +112,10 @@ public final class ParityGroups {
     return broken.containsKey(group.key());
   }
 
+  Set<Long> brokenKeys() {
+    return broken.keySet();
+  }
+
   /** Has any parity that this chunk went into built again. */
   void doubtParityOf(long chunk) {
     ParityGroup group = table.group(chunk);

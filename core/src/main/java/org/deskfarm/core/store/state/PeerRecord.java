@@ -27,6 +27,9 @@ public final class PeerRecord {
   /** About how much its disk can hold, with what it holds already. 0 until that has been logged. */
   public long roomBytes;
 
+  /** The last {@link Sweeps#serial} at which its disk was seen to have nothing that was purged. */
+  public long sweptAt;
+
   long awaySince;
   long knownSince;
   long awayMillis;

@@ -84,6 +84,7 @@ public final class Peers {
     peer.away = false;
     peer.departure = Departure.NOT_KNOWN;
     peer.lost = false;
+    peer.sweptAt = peer.sweptAt == Sweeps.NEVER_AWAITED ? 0 : peer.sweptAt;
     see(peer);
     count(peer, 1);
   }
@@ -148,6 +149,7 @@ public final class Peers {
               .setAwaySince(peer.awaySince)
               .setSeenMillis(peer.seenMillis)
               .setRoomBytes(peer.roomBytes)
+              .setSweptAt(peer.sweptAt)
               .setKnownSince(peer.knownSince)
               .setAwayMillis(peer.awayMillis)
               .setMissedUsually(peer.missedUsually)
@@ -168,6 +170,7 @@ public final class Peers {
       peer.awaySince = fact.getAwaySince();
       peer.seenMillis = fact.getSeenMillis();
       peer.roomBytes = fact.getRoomBytes();
+      peer.sweptAt = fact.getSweptAt();
       peer.knownSince = fact.getKnownSince();
       peer.awayMillis = fact.getAwayMillis();
       peer.missedUsually = fact.getMissedUsually();

@@ -72,6 +72,7 @@ public final class Restoration {
     reports.forEach(job -> out.add(StoreFact.newBuilder().setEndedJob(job)));
     var page = BackupPage.newBuilder().setEras(catalogue.holdings.eras.toFact().toByteString());
     page.setRestoring(run != 0)
+        .setSerial(catalogue.sweeps.serial())
         .getHeadBuilder()
         .setVersion(VERSION)
         .setTimeMillis(catalogue.clock.date)

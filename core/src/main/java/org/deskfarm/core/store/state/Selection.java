@@ -24,6 +24,7 @@ import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.text.CommitMarkers;
 import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.PrincipalSet;
+import org.deskfarm.format.wire.TableRead;
 import org.deskfarm.format.wire.VersionRead;
 
 /**
@@ -46,7 +47,11 @@ public final class Selection {
       List<String> leftOut,
       int leftOutTotal,
       List<PrincipalSet> readers,
-      List<VersionRead> versions) {}
+      List<VersionRead> versions,
+      Origins origins) {}
+
+  /** The declared tables among some matches, and the jobs whose outputs the others are of. */
+  public record Origins(List<TableRead> tables, Set<Long> writers) {}
 
   private static final int LEFT_OUT_SHOWN = 5;
   private static final long MATCH_BYTES = 130;
@@ -59,6 +64,7 @@ public final class Selection {
   private final NavigableSet<String> leftOut = new TreeSet<>();
 
   private final NavigableSet<String> tableLogs = new TreeSet<>();
+  private final Set<Long> writers = new TreeSet<>();
   private long matchedBytes;
 
   Selection(Clearance clearance, FolderSnapshots snapshots) {
@@ -83,7 +89,13 @@ public final class Selection {
     }
     List<String> shown = leftOut.stream().limit(LEFT_OUT_SHOWN).toList();
     return new Input(
-        files, List.copyOf(named.keySet()), shown, leftOut.size(), readers(), versions());
+        files,
+        List.copyOf(named.keySet()),
+        shown,
+        leftOut.size(),
+        readers(),
+        versions(),
+        origins());
   }
 
   private boolean taken(String folder, String name) {
@@ -173,6 +185,27 @@ public final class Selection {
     return versions;
   }
 
+  /** Of all that has been matched so far. */
+  public Origins origins() {
+    List<TableRead> tables = new ArrayList<>();
+    for (NavigableMap<String, Inode> nodes : matched.values()) {
+      nodes.forEach(
+          (path, node) ->
+              TableFolder.walk(
+                  path,
+                  node,
+                  (_, table) -> TableReads.of(table.head()).forEach(tables::add),
+                  (_, folder) -> noteWriter(folder)));
+    }
+    return new Origins(tables, writers);
+  }
+
+  private void noteWriter(Inode folder) {
+    if (folder.origin != null && !TableFolder.is(folder)) {
+      writers.add(folder.origin.job());
+    }
+  }
+
   /** Of all that has been matched so far: see {@link OpenedVersion}. */
   long openedVersion() {
     return versions().stream().mapToLong(VersionRead::getVersion).sum() + tableLogs.hashCode();
@@ -207,6 +240,7 @@ public final class Selection {
     for (String part : parts.subList(Paths.names(start.path()).size(), parts.size())) {
       var below = new TreeMap<String, Spot>();
       for (Spot folder : found.values()) {
+        noteWriter(folder.node());
         if (InputNames.isInput(part)) {
           addLogs(folder.path(), folder.node(), logsPassed);
         }
@@ -222,10 +256,10 @@ public final class Selection {
           throw denied(typed, folder);
         }
         for (Spot child : children) {
-          // A change reads a table's vectors as rows.
+          // A change reads a table's side files as rows.
           if (TableFolder.is(folder.node())
               && !(whole
-                  && TableNames.isOfVectors(part)
+                  && TableNames.isOfSideFiles(part)
                   && path.endsWith("/" + part)
                   && !NamePattern.isPattern(part))) {
             throw TableFolder.unnameable(folder.path());

@@ -46,6 +46,7 @@ public final class SnapshotCopies {
     names.checkMayReplace(path, user);
     names.reservations.checkFree(path, clearance);
     names.checkHidesNoSnapshot(path, snapshot.node());
+    TableVersions.requireErasuresKept(names, snapshot);
     String owner = names.ownerAt(path, snapshot.owner());
     if (!owner.equals(snapshot.owner())) {
       throw new Refused(

@@ -2,6 +2,7 @@ package org.deskfarm.core.store.state;
 
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
+import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -9,13 +10,15 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.declared.ChangeColumns;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Preparation;
+import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.TableChange;
+import org.deskfarm.format.wire.TableLineage;
 import org.deskfarm.format.wire.TableWrite;
 
 /**
@@ -25,6 +28,15 @@ import org.deskfarm.format.wire.TableWrite;
 public final class TableCommits {
   /** What a commit has taken out goes to the trash under this name, as one thing. */
   private static final String REPLACED = "_replaced";
+
+  /**
+   * What a job's tasks have written for a change.
+   *
+   * @param files its new parts, its vectors if any row has died, and any erased keys
+   * @param empty a file of the table's columns, with no rows
+   * @param barredRows whether they have left out any rows whose keys were erased
+   */
+  public record Written(long job, List<Manifest> files, Manifest empty, boolean barredRows) {}
 
   private final ObjectLifecycle holdings;
   private final Namespace names;
@@ -36,7 +48,7 @@ public final class TableCommits {
 
   /** Whether the version that a change was planned on is at this path. */
   public boolean stands(String path, TableChange change) {
-    TableFolder table = TableFolder.of(names.find(path));
+    TableFolder table = TableFolder.of(names.findReadable(path));
     return change.getBaseCommit() == 0
         || (table != null && table.head().getCommit() == change.getBaseCommit());
   }
@@ -46,7 +58,8 @@ public final class TableCommits {
     if (!stands(path, change)) {
       throw new Refused(CHANGED, path + " kept changing while the statement was being planned");
     }
-    TableFolder table = change.getBaseCommit() == 0 ? null : TableFolder.of(names.find(path));
+    TableFolder table =
+        change.getBaseCommit() == 0 ? null : TableFolder.of(names.findReadable(path));
     long parts = 0;
     for (int run : change.getRetiredList()) {
       parts += Integer.toUnsignedLong(run);
@@ -59,27 +72,48 @@ public final class TableCommits {
             || !table.head().getDefinition().equals(change.getDefinition())) {
       throw new Refused(INVALID, "the change doesn't fit the table " + path);
     }
+    TableFolder there = TableFolder.of(names.findReadable(path));
+    if (!keepsLineage(
+        change, there == null ? TableLineage.getDefaultInstance() : there.lineage())) {
+      throw new Refused(CHANGED, path + " kept changing while the statement was being planned");
+    }
   }
 
-  /**
-   * The files that a change which {@link #stands} adds, by their paths in the table.
-   *
-   * @param written its new parts, and its vectors if any row has died
-   * @param empty a file of the table's columns, with no rows
-   */
-  public List<NamedFile> files(
-      String path, TableChange change, long job, List<Manifest> written, Manifest empty) {
-    TableFolder base = change.getBaseCommit() == 0 ? null : TableFolder.of(names.find(path));
-    return TableRevision.files(base, change, job, written, empty);
+  /** So no change undoes an erasure, or passes for one of another table. */
+  private static boolean keepsLineage(TableChange change, TableLineage old) {
+    TableLineage next = change.getLineage();
+    if (ChangeColumns.erases(change)) {
+      return next.getId() == old.getId()
+          && new HashSet<>(next.getErasuresList()).containsAll(old.getErasuresList());
+    }
+    return change.hasLineage()
+        ? next.equals(old)
+        : change.getBaseCommit() != 0 || old.getErasuresCount() == 0;
+  }
+
+  /** The files that a change which {@link #stands} adds, by their paths in the table. */
+  public List<NamedFile> files(String path, TableChange change, Written written) {
+    TableFolder base =
+        change.getBaseCommit() == 0 ? null : TableFolder.of(names.findReadable(path));
+    return TableRevision.files(base, change, written);
   }
 
   /** A writer who finds the table reserved is to wait, and then to plan again. */
   void checkWritable(String path, Identity user, TableWrite write) {
-    names.checkMayReplace(path, user);
     Clearance clearance = names.clearance(user);
     Clearance.Spot spot = names.spot(path);
-    if (write == TableWrite.CHANGES_TABLE && !clearance.writes(spot.audience())) {
-      throw Namespace.foreign(spot, user);
+    boolean erases = write == TableWrite.ERASES_FROM_TABLE;
+    if (!erases || names.snapshots.holding(path) == null) {
+      names.checkMayReplace(path, user);
+      if (write != TableWrite.MAKES_TABLE && !clearance.writes(spot.audience())) {
+        throw Namespace.foreign(spot, user);
+      }
+    }
+    if (erases && !clearance.governs(ownerAt(path))) {
+      throw new Refused(
+          FORBIDDEN,
+          "%s belongs to %s; only its owner or an administrator may erase from it"
+              .formatted(path, ownerAt(path)));
     } else if (names.reservations.jobAt(path) != 0) {
       throw new Refused(
           CHANGED, path + " is being changed by job " + names.reservations.jobAt(path));
@@ -89,7 +123,7 @@ public final class TableCommits {
 
   /** The table may have gone since, and the job then fails. */
   CommitDraft draft(String path, String submitter, List<NamedFile> files, Preparation preparation) {
-    String owner = names.spot(path).audience().owner();
+    String owner = ownerAt(path);
     long date = names.clock.dateOf(preparation);
     Inode arriving = Inode.folder(owner, date);
     files.forEach(
@@ -112,26 +146,43 @@ public final class TableCommits {
 
   void publish(String path, String submitter, List<NamedFile> files, Preparation preparation) {
     CommitDraft draft = draft(path, submitter, files, preparation);
-    long job = names.reservations.remove(path).getJob();
+    Reservation reservation = names.reservations.remove(path);
     var chunks = new LongArrayList();
     draft.nodes().values().stream()
         .flatMap(Inode::files)
         .forEach(file -> file.packed().forEachObject(chunks::add));
     chunks.forEach(holdings::hold);
     holdings.protect(chunks, ObjectPurpose.OUTPUT);
-    TreeCursor.change(
-        names,
-        tree -> draft.nodes().forEach((at, node) -> tree.attach(at, node, node.owner, false)));
-    Inode folder = names.get(path);
-    discardAllBut(path, new HashSet<>(requireNonNull(TableFolder.of(folder)).members()));
-    folder.origin = new Inode.Origin(job, false);
+    if (names.snapshots.holding(path) != null) {
+      names.snapshots.revise(path, folder -> swapIn(draft, folder));
+    } else {
+      TreeCursor.change(
+          names,
+          tree -> draft.nodes().forEach((at, node) -> tree.attach(at, node, node.owner, false)));
+      discardStrays(path);
+      names.get(path).origin = new Inode.Origin(reservation.getJob(), false);
+    }
+    if (reservation.getTable() == TableWrite.ERASES_FROM_TABLE) {
+      purgeVersions(requireNonNull(TableFolder.of(names.findReadable(path))).lineage().getId());
+    }
     holdings.published(draft, preparation);
   }
 
-  private void discardAllBut(String path, Set<String> members) {
+  private String ownerAt(String path) {
+    FolderSnapshots.Kept snapshot = names.snapshots.holding(path);
+    return snapshot != null ? snapshot.owner() : names.spot(path).audience().owner();
+  }
+
+  private static void swapIn(CommitDraft draft, Inode folder) {
+    draft
+        .nodes()
+        .forEach((at, node) -> folder.attach(List.of(Paths.name(at)), node, node.owner, 0));
+    requireNonNull(TableFolder.of(folder)).strays().forEach(name -> folder.detach(List.of(name)));
+  }
+
+  private void discardStrays(String path) {
     Clearance.Spot table = names.spot(path);
-    List<String> gone =
-        table.node().children().keySet().stream().filter(name -> !members.contains(name)).toList();
+    List<String> gone = requireNonNull(TableFolder.of(table.node())).strays();
     Inode old = Inode.folder(table.node().owner, names.clock.date);
     TreeCursor.change(
         names,
@@ -144,5 +195,18 @@ public final class TableCommits {
         true,
         Arrival.closuresIn(path, names),
         names.namings.serial());
+  }
+
+  /** What a commit has replaced has a head too, so it is found wherever the table has been. */
+  private void purgeVersions(long id) {
+    List<Trash.Item> versions =
+        names.trash.items().stream()
+            .filter(
+                item -> {
+                  TableFolder version = TableFolder.of(item.node());
+                  return version != null && version.lineage().getId() == id;
+                })
+            .toList();
+    names.trash.inOneSweep(versions, names.trash::purge);
   }
 }

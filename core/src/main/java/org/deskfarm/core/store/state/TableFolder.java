@@ -4,15 +4,19 @@ import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.wire.PartRun;
 import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TableHead;
+import org.deskfarm.format.wire.TableLineage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,27 @@ record TableFolder(Inode node, String headName) {
 
   static boolean is(@Nullable Inode folder) {
     return of(folder) != null;
+  }
+
+  /** Visits the tables at or under a path, and the folders that are outside them. */
+  static void walk(
+      String path,
+      Inode node,
+      BiConsumer<String, TableFolder> tables,
+      BiConsumer<String, Inode> folders) {
+    TableFolder table = of(node);
+    if (table != null) {
+      tables.accept(path, table);
+    } else if (node.isFolder()) {
+      folders.accept(path, node);
+      node.children()
+          .forEach(
+              (name, child) -> {
+                if (child.isFolder()) {
+                  walk(Paths.join(path, name), child, tables, folders);
+                }
+              });
+    }
   }
 
   static Refused unnameable(String table) {
@@ -80,6 +105,9 @@ record TableFolder(Inode node, String headName) {
     if (head.getVectorFiles() > 0) {
       names.add(TableNames.vectors(head.getVectorsCommit()));
     }
+    if (head.getErasedFiles() > 0) {
+      names.add(TableNames.erasedKeys(head.getErasedCommit()));
+    }
     head.getLoadCommitsList().stream().map(TableNames::loads).sorted().forEachOrdered(names::add);
     names.add(headName);
     for (PartRun run : head.getPartsList()) {
@@ -105,11 +133,30 @@ record TableFolder(Inode node, String headName) {
         }
       }
     }
-    return vectorFiles().size() == head().getVectorFiles() ? found : null;
+    TableHead head = head();
+    return vectorFiles().size() == head.getVectorFiles()
+            && filesIn(TableNames.erasedKeys(head.getErasedCommit())).size()
+                == head.getErasedFiles()
+        ? found
+        : null;
+  }
+
+  /** The names in the folder that this version doesn't have. */
+  List<String> strays() {
+    Set<String> members = new HashSet<>(members());
+    return node.children().keySet().stream().filter(name -> !members.contains(name)).toList();
+  }
+
+  TableLineage lineage() {
+    return head().getLineage();
   }
 
   Collection<Inode> vectorFiles() {
-    Inode folder = node.find(TableNames.vectors(head().getVectorsCommit()));
+    return filesIn(TableNames.vectors(head().getVectorsCommit()));
+  }
+
+  private Collection<Inode> filesIn(String name) {
+    Inode folder = node.find(name);
     return folder == null ? List.of() : folder.children().values();
   }
 }

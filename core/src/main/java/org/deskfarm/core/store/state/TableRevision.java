@@ -4,6 +4,9 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.declared.ChangeColumns;
 import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.schema.ChunkRuns;
 import org.deskfarm.format.wire.Manifest;
@@ -35,22 +38,44 @@ final class TableRevision {
     if (change.hasCompactedTo()) {
       head.setCompactedTo(change.getCompactedTo());
     }
+    if (change.hasLineage()) {
+      head.setLineage(change.getLineage());
+    } else if (!head.hasLineage()) {
+      head.getLineageBuilder()
+          .setId(ObjectIds.hash(ObjectIds.hash(job) + change.getSubmittedMillis()))
+          .setCreatedMillis(change.getSubmittedMillis());
+    }
+    head.clearMadeFrom();
+    if (!ChangeColumns.erases(change)) {
+      head.addAllMadeFrom(
+          TableReads.oldest(
+              Stream.concat(base.getMadeFromList().stream(), change.getMadeFromList().stream())
+                  .filter(read -> read.getTable() != head.getLineage().getId())));
+    }
   }
 
   /** See {@link TableCommits#files}. */
   static List<NamedFile> files(
-      @Nullable TableFolder base,
-      TableChange change,
-      long job,
-      List<Manifest> written,
-      Manifest empty) {
+      @Nullable TableFolder base, TableChange change, TableCommits.Written output) {
+    List<Manifest> written = output.files();
+    Manifest empty = output.empty();
     var revision =
-        new TableRevision(base == null ? TableHead.getDefaultInstance() : base.head(), change, job);
+        new TableRevision(
+            base == null ? TableHead.getDefaultInstance() : base.head(), change, output.job());
     List<Manifest> vectors = written.stream().filter(file -> file.getTable().hasVectors()).toList();
     if (base != null) {
       revision.keepParts(base, vectors);
     }
     written.stream().filter(file -> file.getTable().hasPart()).forEach(revision::addPart);
+    if (change.hasLineage()) {
+      List<Manifest> keys =
+          written.stream().filter(file -> file.getTable().hasErasedKeys()).toList();
+      revision.head.setErasedCommit(revision.head.getCommit()).setErasedFiles(keys.size());
+      revision.addSideFiles(TableNames.erasedKeys(revision.head.getCommit()), keys);
+    }
+    if (output.barredRows()) {
+      revision.head.setBarringCommit(revision.head.getCommit());
+    }
     if (change.hasLoads()) {
       revision.head.addLoadCommits(revision.head.getCommit());
       var loads = TableFile.newBuilder().setLoads(change.getLoads());
@@ -91,10 +116,13 @@ final class TableRevision {
       head.clearVectorsCommit().clearVectorFiles();
     } else if (!vectors.isEmpty()) {
       head.setVectorsCommit(head.getCommit()).setVectorFiles(vectors.size());
-      String folder = TableNames.vectors(head.getCommit()) + "/";
-      for (int file = 0; file < vectors.size(); file++) {
-        add(folder + TableNames.vectorFile(file), vectors.get(file).toBuilder());
-      }
+      addSideFiles(TableNames.vectors(head.getCommit()), vectors);
+    }
+  }
+
+  private void addSideFiles(String folder, List<Manifest> written) {
+    for (int file = 0; file < written.size(); file++) {
+      add(folder + "/" + TableNames.sideFile(file), written.get(file).toBuilder());
     }
   }
 

@@ -152,7 +152,9 @@ public final class TableFeed implements BlockSource, Closeable {
 
   private FileFeed open(Source source) throws IOException {
     // The header was judged when the table was described.
-    RowInput rows = readers.open(table.getShowsHidden() ? source.showingSource() : source, _ -> {});
+    RowInput rows =
+        readers.open(
+            table.getShowsHidden() ? source.showingHidden(table.getShowsDead()) : source, _ -> {});
     input = rows;
     lastPath = source.path();
     rowsLeft =

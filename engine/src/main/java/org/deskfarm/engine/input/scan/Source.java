@@ -253,8 +253,11 @@ public final class Source {
     return vector.open();
   }
 
-  /** Gives a part's hidden column a name. */
-  public Source showingSource() {
+  /** Gives a part's hidden column a name, and may give its dead rows too. */
+  public Source showingHidden(boolean deadRows) {
+    if (deadRows) {
+      vector = () -> null;
+    }
     showsSource = true;
     return this;
   }

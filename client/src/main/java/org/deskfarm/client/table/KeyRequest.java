@@ -1,0 +1,66 @@
+package org.deskfarm.client.table;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.deskfarm.client.get.NotATable;
+import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.wire.ColumnType;
+import org.deskfarm.format.wire.SqlType;
+import org.deskfarm.format.wire.TypedColumn;
+import org.deskfarm.query.SqlTypes;
+import org.deskfarm.sql.change.ChangedTable;
+import org.deskfarm.sql.change.ErasedKeys;
+
+/** A stored table that lists keys to erase. A key that was misread would stay, and nobody know. */
+final class KeyRequest {
+  private KeyRequest() {}
+
+  /** Refuses unless each of its rows is exactly one value of the table's key. */
+  static ErasedKeys read(ChangeDraft draft, String path, ChangedTable table)
+      throws IOException, InterruptedException {
+    TableSchema request = draft.filesOf(path).table();
+    String key = table.key().getName();
+    if (request.fields().size() != 1) {
+      throw new NotATable(
+          "%s has %d columns, and must have just one, with values of %s"
+              .formatted(path, request.fields().size(), key));
+    }
+    TypedColumn column = request.fields().getFirst().column();
+    SqlType listed = SqlTypes.of(column);
+    SqlType wanted = SqlTypes.of(table.key());
+    if (!column.getName().equalsIgnoreCase(key) && mayStartWithKey(request, column)) {
+      throw new NotATable(
+          "the first line of %s may be a key or a header; start it with the line %s, or put it with --has-header"
+              .formatted(path, key));
+    } else if (request.rows() == 0) {
+      return ErasedKeys.NONE;
+    } else if (wanted.getKind() == SqlType.Kind.VARCHAR
+        && !Set.of(ColumnType.VARCHAR, ColumnType.BIGINT, ColumnType.INTEGER)
+            .contains(column.getType())) {
+      throw new NotATable(
+          "%s is text, and %s has %s, whose spelling may differ; put it with --types %1$s=VARCHAR"
+              .formatted(key, path, SqlTypes.spell(listed)));
+    }
+    List<String> misfits =
+        listed.equals(wanted) ? List.of() : draft.ask(ErasedKeys.misfitIn(path, table, listed));
+    if (!misfits.isEmpty()) {
+      throw new NotATable(
+          "%s has %s, which is no value of %s %s"
+              .formatted(path, misfits.getFirst(), key, SqlTypes.spell(wanted)));
+    }
+    return ErasedKeys.listedIn(path, table);
+  }
+
+  /** Nothing tells a header from the texts below it. */
+  private static boolean mayStartWithKey(TableSchema request, TypedColumn column) {
+    return (column.getType() == ColumnType.VARCHAR || request.rows() == 0)
+        && request.files().stream()
+            .map(file -> file.file().getManifest())
+            .anyMatch(
+                file ->
+                    file.getTailOffset() == 0
+                        && file.getReading().getColumnsCount() == 0
+                        && !file.getReading().getHasHeader());
+  }
+}
