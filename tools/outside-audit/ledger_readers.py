@@ -13,7 +13,8 @@ class Readers:
     def __init__(self, client: Client, ledger: Ledger, label: str):
         self.client, self.ledger, self.top, self.guest = client, ledger, f"/{label}", f"{label}-guest"
         self.gateway = Gateway(client.add_user(self.guest), "--postgres-port", 0)
-        self.shared, self.numbers = Timeline(client.now, False), itertools.count()
+        self.shared, self.numbers = Timeline(client.now, True), itertools.count()
+        ledger.owner.must("share", ledger.path, "--with", self.guest)
         self.snapshots: dict[str, Answer] = {}
 
     def query(self, draw: random.Random) -> None:
@@ -27,7 +28,7 @@ class Readers:
     def script(self, _: random.Random) -> None:
         output = f"{self.top}/copies/{next(self.numbers)}"
         answer = self.ledger.owner.call("stream", "--input", self.ledger.path, "--output", output, "--mapper", "cat",
-                                        "--csv-columns", "id,amount", "--reducers", 2)
+                                        "--csv-columns", "id,amount", "--reducers", 2, "--current-input")
         if self.client.served(answer):
             self.ledger.judge("a script", self.ledger.owner.insist("cat", output).out.replace(b"\t", b""), answer)
 

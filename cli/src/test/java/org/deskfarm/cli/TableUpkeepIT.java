@@ -129,6 +129,23 @@ final class TableUpkeepIT extends WithTwins {
   }
 
   @Test
+  void aWriterWaitsForAnotherUsersChange() throws Exception {
+    farm.ok("user", "add", "cy");
+    twins.sql("CREATE TABLE '/team/turns' (id BIGINT)");
+    farm.ok("share", "/team/turns", "--with=cy", "--write");
+    String endless =
+        "INSERT INTO '/team/turns' SELECT min(hash(range) % 2) FROM range(1e13::BIGINT)";
+    String first = farm.ok("sql", endless, "--detach").out().strip();
+
+    Deskfarm second =
+        farm.begin("--profile=cy.profile", "sql", "INSERT INTO '/team/turns' VALUES (7)");
+    Farm.eventually("it has met the first", () -> second.err().contains("job " + first));
+    farm.ok("job", "cancel", first);
+    second.await().expect(0);
+    assertThat(twins.sql("FROM '/team/turns'")).isEqualTo("id\n7\n");
+  }
+
+  @Test
   void anIncrementalJobNeverReusesARowThatHasDied() throws Exception {
     twins.sql("CREATE TABLE '/nightly' AS SELECT i % 3 AS k FROM range(3000) t(i)");
     Object[] count = {

@@ -162,19 +162,22 @@ public final class TableStatements {
         SubmitJob change = planning.plan(drafts.get());
         return change == null ? Optional.empty() : Optional.of(jobs.submit(change));
       } catch (Refused refused) {
-        if (refused.reason() != Refusal.Reason.CHANGED || tries == Jobs.MOST_SUBMITS) {
+        if (refused.reason() != Refusal.Reason.CHANGED) {
           throw refused;
         }
-      }
-      JobStatus writer = latestWriter(path);
-      if (writer.getJob() != lastWriter && writer.getJob() != 0) {
-        lastWriter = jobs.await(writer, watcher).getJob();
-        tries = 0;
+        long running = refused.toMessage().getWriter();
+        JobStatus writer = running != 0 ? jobs.status(running) : latestWriter(path);
+        if (writer.getJob() != lastWriter && writer.getJob() != 0) {
+          lastWriter = jobs.await(writer, watcher).getJob();
+          tries = 0;
+        } else if (tries == Jobs.MOST_SUBMITS) {
+          throw refused;
+        }
       }
     }
   }
 
-  /** One that runs, if any does. Its number is 0 if none is known. */
+  /** Not another user's that still runs. Its number is 0 if none is known. */
   private JobStatus latestWriter(String path) throws IOException, InterruptedException {
     List<JobStatus> writers = jobs.list(ListJobs.newBuilder().setOutput(path).build());
     return writers.isEmpty() ? JobStatus.getDefaultInstance() : writers.getLast();

@@ -442,9 +442,7 @@ public final class JobTable {
       case ADMITTED -> admitted(submission, user, time);
       case DEFERRED -> deferred(submission, user, time);
       case JOINS -> submission.getJoins();
-      case REFUSAL ->
-          throw new Refused(
-              submission.getRefusal().getReason(), submission.getRefusal().getMessage());
+      case REFUSAL -> throw new Refused(submission.getRefusal());
       case OUTCOME_NOT_SET -> throw new Refused(Reason.INVALID, "the submit has no outcome");
     };
   }

@@ -16,6 +16,7 @@ import org.deskfarm.format.declared.ChangeColumns;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Preparation;
+import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.TableChange;
 import org.deskfarm.format.wire.TableLineage;
@@ -115,8 +116,13 @@ public final class TableCommits {
           "%s belongs to %s; only its owner or an administrator may erase from it"
               .formatted(path, ownerAt(path)));
     } else if (names.reservations.jobAt(path) != 0) {
+      long writer = names.reservations.jobAt(path);
       throw new Refused(
-          CHANGED, path + " is being changed by job " + names.reservations.jobAt(path));
+          Refusal.newBuilder()
+              .setReason(CHANGED)
+              .setMessage(path + " is being changed by job " + writer)
+              .setWriter(writer)
+              .build());
     }
     names.reservations.checkFree(path, clearance);
   }
