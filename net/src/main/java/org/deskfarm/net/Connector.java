@@ -18,7 +18,6 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.security.cert.X509Certificate;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -70,7 +69,7 @@ final class Connector implements AutoCloseable {
 
   final RevocationList revocations;
   final Tls tls;
-  private final X509Certificate authority;
+  private final Signatures signatures;
 
   /** Hears of each peer that answers where another was expected. */
   volatile Consumer<Contact> found = _ -> {};
@@ -78,10 +77,10 @@ final class Connector implements AutoCloseable {
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
   private volatile CompletableFuture<Boolean> portFreed = CompletableFuture.completedFuture(true);
 
-  Connector(Credentials credentials) throws IOException {
-    authority = credentials.authority;
-    revocations = new RevocationList(authority);
-    tls = new Tls(credentials);
+  Connector(Credentials credentials, Signatures signatures) throws IOException {
+    this.signatures = signatures;
+    revocations = new RevocationList(signatures);
+    tls = new Tls(credentials, signatures);
   }
 
   /**
@@ -100,7 +99,7 @@ final class Connector implements AutoCloseable {
           }
           return handler;
         };
-    var guard = new Guard(tls.toCall(protocol), authority, revocations, check);
+    var guard = new Guard(tls.toCall(protocol), signatures, revocations, check);
     // Looking a host name up can take seconds, which neither the caller nor an I/O thread has.
     Thread.startVirtualThread(
         () -> {
@@ -133,7 +132,7 @@ final class Connector implements AutoCloseable {
             .option(ChannelOption.SO_BACKLOG, Math.max(NetUtil.SOMAXCONN, 4096))
             .childOption(ChannelOption.ALLOCATOR, Buffers.SHARED)
             .childHandler(
-                watching(() -> new Guard(tls.toAnswerCaller(), authority, revocations, acceptor)))
+                watching(() -> new Guard(tls.toAnswerCaller(), signatures, revocations, acceptor)))
             .bind(host, port)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {

@@ -1,28 +1,14 @@
 package org.deskfarm.net;
 
-import java.io.IOException;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
+import org.deskfarm.format.object.NativeCrypto;
 
-/**
- * Does side by side two slow things that a command would otherwise do in turn: loading the TLS
- * library, and having the JDK build its tables for checking signatures.
- */
+/** Loads side by side the two native libraries that a first connection would load in turn. */
 public final class FirstHandshake {
   private FirstHandshake() {}
 
-  /** Returns once the library is loaded. */
-  public static void prepare(Path profile) {
-    Thread.ofPlatform().daemon().start(() -> checkOwnCertificate(profile));
+  /** Returns once that of TLS is loaded. */
+  public static void prepare() {
+    Thread.ofPlatform().daemon().start(NativeCrypto::load);
     Connector.loadLibrary();
-  }
-
-  private static void checkOwnCertificate(Path profile) {
-    try {
-      Credentials credentials = Profile.read(profile).credentials();
-      credentials.certificate.verify(credentials.authority.getPublicKey());
-    } catch (IOException | GeneralSecurityException _) {
-      // Connecting meets the same trouble, and reports it.
-    }
   }
 }

@@ -30,15 +30,15 @@ final class Guard extends ChannelInboundHandlerAdapter {
   private static final int HANDSHAKE_MILLIS = 15_000;
 
   private final SslContext tls;
-  private final X509Certificate authority;
+  private final Signatures signatures;
   private final RevocationList revocations;
   private final Acceptor acceptor;
   private volatile @Nullable Shown shown;
   private volatile String reason = "the connection closed";
 
-  Guard(SslContext tls, X509Certificate authority, RevocationList revocations, Acceptor acceptor) {
+  Guard(SslContext tls, Signatures signatures, RevocationList revocations, Acceptor acceptor) {
     this.tls = tls;
-    this.authority = authority;
+    this.signatures = signatures;
     this.revocations = revocations;
     this.acceptor = acceptor;
   }
@@ -77,7 +77,7 @@ final class Guard extends ChannelInboundHandlerAdapter {
       Identity remote = Credentials.identityOf(certificate);
       if (remote.role() == Identity.Role.ADMIN) {
         // The issuer's key is on the seats' disks, so it is not enough to make an administrator.
-        certificate.verify(authority.getPublicKey());
+        signatures.requireFromAuthority(certificate);
       }
       if (Credentials.isSeatless(certificate)) {
         context.channel().attr(Seatless.MARK).set(true);

@@ -41,13 +41,13 @@ final class RevocationList {
   private record Held(
       List<Signed> lists, SignedRevocations signed, Map<String, Revocation> bySubject) {}
 
-  private final X509Certificate authority;
+  private final Signatures signatures;
   private final Object saving = new Object();
   private volatile Held held =
       new Held(List.of(), SignedRevocations.getDefaultInstance(), Map.of());
 
-  RevocationList(X509Certificate authority) {
-    this.authority = authority;
+  RevocationList(Signatures signatures) {
+    this.signatures = signatures;
   }
 
   SignedRevocations signed() {
@@ -88,8 +88,8 @@ final class RevocationList {
 
   private void verify(Signed list) throws GeneralSecurityException {
     X509Certificate issuer = Pem.certificate(list.message.getIssuer().toByteArray());
-    issuer.verify(authority.getPublicKey());
-    var signature = Signature.getInstance(Keys.SIGNATURE);
+    signatures.requireFromAuthority(issuer);
+    Signature signature = signatures.newSignature();
     signature.initVerify(issuer.getPublicKey());
     signature.update(PURPOSE);
     signature.update(list.message.getList().toByteArray());

@@ -40,8 +40,12 @@ public final class Transport implements Network, AutoCloseable {
   private volatile @Nullable Receiver receiver;
 
   public Transport(Credentials credentials, Loop loop) throws IOException {
+    this(credentials, loop, new Signatures(credentials.authority));
+  }
+
+  Transport(Credentials credentials, Loop loop, Signatures signatures) throws IOException {
     this.loop = loop;
-    this.connector = new Connector(credentials);
+    this.connector = new Connector(credentials, signatures);
     this.streams = new Streams(connector);
     this.gossip = new Gossip(credentials, loop, connector);
     beacon = new Beacon(credentials.authority);

@@ -13,6 +13,7 @@ import java.util.List;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Notary;
+import org.deskfarm.format.object.NativeCrypto;
 import org.deskfarm.format.wire.Issuer;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.WhoLeads;
@@ -44,11 +45,9 @@ class CallersTest {
 
   @BeforeEach
   void start() throws Exception {
-    peer = office.peer("peer");
+    Credentials own = office.authority.issue(new Identity(Role.PEER, "peer"));
+    peer = office.node(own, new Signatures(own.authority, natively ? NativeCrypto.PROVIDER : null));
     peer.transport.streams().serveWith(stream -> stream.sendMessage(stream.receiveMessage()));
-    if (natively) {
-      assertThat(peer.transport.connector.tls.checkNatively()).isTrue();
-    }
   }
 
   @Test
@@ -59,7 +58,7 @@ class CallersTest {
 
   @Test
   void everyoneInACrowd() throws Exception {
-    for (int number = 0; number < Tls.MANY_HANDSHAKES; number++) {
+    for (int number = 0; number < 32; number++) {
       assertAdmitted(certified(issuer, new Identity(Role.PEER, "pc" + number), later));
     }
   }

@@ -70,13 +70,13 @@ class FuzzTest {
   void revocations() throws Exception {
     X509Certificate root = profile.credentials().authority;
     SignedRevocations good =
-        new RevocationList(root)
+        new RevocationList(new Signatures(root))
             .sign(authority.appoint(), List.of(IssuerTest.revocation("ann", 2)));
     fuzz(
         good.toByteArray(),
         IOException.class,
         input -> {
-          var list = new RevocationList(root);
+          var list = new RevocationList(new Signatures(root));
           if (list.adopt(SignedRevocations.parseFrom(input))) {
             assertThat(list.signed().getList()).isEqualTo(good.getList());
           }

@@ -26,8 +26,8 @@ final class Office implements AutoCloseable {
     final Transport transport;
     final Contact contact;
 
-    Node(Credentials credentials) throws IOException {
-      transport = new Transport(credentials, loop);
+    Node(Credentials credentials, Signatures signatures) throws IOException {
+      transport = new Transport(credentials, loop, signatures);
       transport.receiveWith(this);
       contact =
           Contact.newBuilder()
@@ -61,7 +61,11 @@ final class Office implements AutoCloseable {
   }
 
   Node node(Credentials credentials) throws IOException {
-    var node = new Node(credentials);
+    return node(credentials, new Signatures(credentials.authority));
+  }
+
+  Node node(Credentials credentials, Signatures signatures) throws IOException {
+    var node = new Node(credentials, signatures);
     own(node.transport);
     own(node.loop);
     return node;

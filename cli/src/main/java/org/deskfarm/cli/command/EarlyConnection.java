@@ -32,7 +32,7 @@ public final class EarlyConnection implements AutoCloseable {
 
   private @Nullable Connection tryGuess() {
     try {
-      FirstHandshake.prepare(Path.of(guess));
+      FirstHandshake.prepare();
       return new Connection(Path.of(guess));
     } catch (IOException _) {
       // If this is the profile, take() tries again and says what is wrong.

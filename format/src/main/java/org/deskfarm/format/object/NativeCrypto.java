@@ -19,6 +19,9 @@ public final class NativeCrypto {
 
   private NativeCrypto() {}
 
+  /** Does now what the first use would. */
+  public static void load() {}
+
   /** The JDK's own, if there is no other. */
   public static Cipher aesGcm() throws GeneralSecurityException {
     return PROVIDER == null ? Cipher.getInstance(CIPHER) : Cipher.getInstance(CIPHER, PROVIDER);
