@@ -16,6 +16,9 @@ final class Scrubber implements Runnable {
   /** So 15 GB takes half an hour, and is read twice a day. */
   private static final int REST_PER_WORK = 20;
 
+  /** Peers start in crowds, to jobs and repairs that need the cores and the disks. */
+  private static final int RESTS_AFTER_START = 10;
+
   private final ObjectStore store;
   private final Idleness idleness;
   private final Duration shortestRest;
@@ -30,12 +33,12 @@ final class Scrubber implements Runnable {
   @Override
   public void run() {
     try {
-      Duration worked = Duration.ZERO;
+      Thread.sleep(RESTS_AFTER_START * shortestRest.toMillis());
       while (true) {
-        Thread.sleep(Collections.max(List.of(shortestRest, worked.multipliedBy(REST_PER_WORK))));
         long start = System.nanoTime();
         Duration waited = scrub();
-        worked = Duration.ofNanos(System.nanoTime() - start).minus(waited);
+        Duration worked = Duration.ofNanos(System.nanoTime() - start).minus(waited);
+        Thread.sleep(Collections.max(List.of(shortestRest, worked.multipliedBy(REST_PER_WORK))));
       }
     } catch (InterruptedException | InterruptedIOException _) {
       // The peer is stopping.
