@@ -69,43 +69,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Parses a command line, runs it, and turns what went wrong into a message and an exit status. */
 public final class Main {
-  private static final List<Class<?>> COMMANDS =
-      List.of(
-          ListCommand.class,
-          PutCommand.class,
-          SyncCommand.class,
-          GetCommand.class,
-          CatCommand.class,
-          DescribeCommand.class,
-          HeadCommand.class,
-          MoveCommand.class,
-          RemoveCommand.class,
-          TrashCommand.class,
-          SnapshotCommand.class,
-          FsckCommand.class,
-          SqlCommand.class,
-          DeclaredTableCommand.class,
-          ShareCommand.class,
-          UnshareCommand.class,
-          ChownCommand.class,
-          RunCommand.class,
-          StreamCommand.class,
-          JobCommand.class,
-          StatusCommand.class,
-          GatewayCommand.class,
-          DashboardCommand.class,
-          MetricsCommand.class,
-          DiskFreeCommand.class,
-          ClusterCommand.class,
-          PeerCommand.class,
-          UserCommand.class,
-          GroupCommand.class,
-          AdminCommand.class,
-          GenerateCommand.class,
-          LocalCommand.class,
-          SimCommand.class,
-          AuditCommand.class,
-          DemoCommand.class);
 
   /** The commands that nearly always need the cluster. */
   private static final Set<String> USE_CLUSTER =
@@ -196,12 +159,53 @@ public final class Main {
 
   /** Reflecting on every command's options is slow, so only the one that is named is loaded. */
   private static List<Class<?>> commandsFor(String name) {
-    for (Class<?> command : COMMANDS) {
+    List<Class<?>> all = commands();
+    for (Class<?> command : all) {
       if (command.getAnnotation(Command.class).name().equals(name)) {
         return List.of(command);
       }
     }
-    return COMMANDS;
+    return all;
+  }
+
+  /** Not a constant, which a peer would load too. */
+  private static List<Class<?>> commands() {
+    return List.of(
+        ListCommand.class,
+        PutCommand.class,
+        SyncCommand.class,
+        GetCommand.class,
+        CatCommand.class,
+        DescribeCommand.class,
+        HeadCommand.class,
+        MoveCommand.class,
+        RemoveCommand.class,
+        TrashCommand.class,
+        SnapshotCommand.class,
+        FsckCommand.class,
+        SqlCommand.class,
+        DeclaredTableCommand.class,
+        ShareCommand.class,
+        UnshareCommand.class,
+        ChownCommand.class,
+        RunCommand.class,
+        StreamCommand.class,
+        JobCommand.class,
+        StatusCommand.class,
+        GatewayCommand.class,
+        DashboardCommand.class,
+        MetricsCommand.class,
+        DiskFreeCommand.class,
+        ClusterCommand.class,
+        PeerCommand.class,
+        UserCommand.class,
+        GroupCommand.class,
+        AdminCommand.class,
+        GenerateCommand.class,
+        LocalCommand.class,
+        SimCommand.class,
+        AuditCommand.class,
+        DemoCommand.class);
   }
 
   private static int explainUsage(Terminal terminal, ParameterException error) {

@@ -14,6 +14,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.jar.JarFile;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import org.deskfarm.cli.Understudy.Role;
 import org.deskfarm.cli.jobs.Examples;
@@ -64,7 +65,8 @@ public final class Rehearsal {
   private int perform() throws Exception {
     Path table = Files.writeString(Files.createDirectories(folder).resolve("table.csv"), table());
     understudies.add(new Understudy(Role.WORKER, table, folder.resolveSibling(WorkerCache.FILE)));
-    loadOwnClasses();
+    // Those for failures and for other commands, which a calm run never reaches.
+    loadOwnClasses("");
     // With --local, a command runs tasks itself.
     WorkerRehearsal.run(Examples.jar(), LINE_JOB, table);
     try (var cluster = startCluster()) {
@@ -105,7 +107,8 @@ public final class Rehearsal {
     Path settings = disk.resolve(PeerConfig.FILE);
     Files.writeString(
         settings,
-        Files.readString(settings).replace("may_hold_seat = true", "may_hold_seat = false"));
+        Files.readString(settings).replace("may_hold_seat = true", "may_hold_seat = false")
+            + "\nowner = none\n");
     var peer = new Understudy(Role.PEER, disk, cache);
     understudies.add(peer);
     return peer;
@@ -129,13 +132,14 @@ public final class Rehearsal {
     return text.toString();
   }
 
-  /** Those for failures and for other commands, which a calm run never reaches. */
-  private static void loadOwnClasses() throws IOException, ClassNotFoundException {
+  /** Those whose paths in our package start in one of these ways. */
+  static void loadOwnClasses(String... starts) throws IOException, ClassNotFoundException {
     try (var jar = new JarFile(System.getProperty("java.class.path"))) {
       List<String> names =
           jar.stream()
               .map(ZipEntry::getName)
-              .filter(name -> name.startsWith("org/deskfarm/") && name.endsWith(".class"))
+              .filter(name -> name.endsWith(".class"))
+              .filter(name -> Stream.of(starts).anyMatch(s -> name.startsWith("org/deskfarm/" + s)))
               .map(name -> name.replace(".class", "").replace('/', '.'))
               .toList();
       for (String name : names) {

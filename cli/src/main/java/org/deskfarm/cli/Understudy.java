@@ -1,6 +1,5 @@
 package org.deskfarm.cli;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -9,14 +8,13 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.deskfarm.cli.jobs.Examples;
 import org.deskfarm.engine.process.ClassPath;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.worker.WorkerMain;
 import org.deskfarm.engine.worker.WorkerRehearsal;
-import org.deskfarm.format.object.NativeCrypto;
-import org.deskfarm.peer.Peer;
-import org.deskfarm.peer.PeerMain;
+import org.deskfarm.peer.owner.Caretaker;
 
 /**
  * A JVM that plays one role of the {@link Rehearsal}, and on exit writes a start-up cache of that
@@ -72,14 +70,18 @@ public final class Understudy implements Closeable {
         WorkerRehearsal.run(Examples.jar(), Rehearsal.LINE_JOB, subject);
       }
       case PEER -> {
-        var _ =
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        // In a larger office than the rehearsal's, it checks certificates.
-        var _ = NativeCrypto.PROVIDER;
-        PeerMain.start(subject, Peer.Limits.NONE, () -> {});
+        // For parity, repair and confinement, of which the rehearsal has none.
+        Rehearsal.loadOwnClasses("transfer/", "net/", "core/transfer/", "engine/process/L");
+        String[] service = Caretaker.arguments(subject).toArray(String[]::new);
+        Thread.ofPlatform().daemon().start(new FutureTask<>(() -> serve(service)));
         System.in.transferTo(OutputStream.nullOutputStream());
       }
     }
     System.exit(0);
+  }
+
+  private static boolean serve(String[] arguments) throws Exception {
+    Main.main(arguments);
+    return true;
   }
 }
