@@ -31,16 +31,20 @@ final class WorkerCommand {
             "-Xms" + (Math.min(heapBytes, FIRST_OLD_BYTES) + nurseryBytes) / 1024 + "k",
             "-Xmn" + nurseryBytes / 1024 + "k",
             // Keeps the JIT from compiling the engine again inside each of a job's methods.
-            "-XX:InlineSmallCode=600",
+            "-XX:InlineSmallCode=400",
+            "-XX:FreqInlineSize=60",
             // Optimises only what runs for each record: nothing else repays the compiler's time.
             "-XX:Tier4InvocationThreshold=60000",
             "-XX:Tier4CompileThreshold=200000",
-            // What runs a few times in each task is cheaper to interpret.
-            "-XX:Tier3InvocationThreshold=1500",
+            // The quick compiler's code soon beats the interpreter's, if it is made without
+            // inlining.
+            "-XX:C1MaxInlineSize=6",
+            "-XX:Tier3InvocationThreshold=400",
+            "-XX:Tier3BackEdgeThreshold=10000",
             // The engine's loops are called seldom, for thousands of records. They are compiled
             // for their next call, and not a second time for the call that is running.
             "-XX:Tier3MinInvocationThreshold=2",
-            "-XX:Tier3CompileThreshold=4000",
+            "-XX:Tier3CompileThreshold=1500",
             "-XX:Tier4MinInvocationThreshold=10",
             "-XX:Tier4BackEdgeThreshold=3000000");
     ProcessBuilder builder = TaskJvm.of(folder, tuning, WorkerMain.class);
