@@ -69,7 +69,7 @@ final class Connector implements AutoCloseable {
 
   final RevocationList revocations;
   final Tls tls;
-  private final Signatures signatures;
+  private final SignatureChecker signatures;
 
   /** Hears of each peer that answers where another was expected. */
   volatile Consumer<Contact> found = _ -> {};
@@ -77,7 +77,7 @@ final class Connector implements AutoCloseable {
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
   private volatile CompletableFuture<Boolean> portFreed = CompletableFuture.completedFuture(true);
 
-  Connector(Credentials credentials, Signatures signatures) throws IOException {
+  Connector(Credentials credentials, SignatureChecker signatures) throws IOException {
     this.signatures = signatures;
     revocations = new RevocationList(signatures);
     tls = new Tls(credentials, signatures);

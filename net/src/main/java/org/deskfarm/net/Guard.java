@@ -30,13 +30,14 @@ final class Guard extends ChannelInboundHandlerAdapter {
   private static final int HANDSHAKE_MILLIS = 15_000;
 
   private final SslContext tls;
-  private final Signatures signatures;
+  private final SignatureChecker signatures;
   private final RevocationList revocations;
   private final Acceptor acceptor;
   private volatile @Nullable Shown shown;
   private volatile String reason = "the connection closed";
 
-  Guard(SslContext tls, Signatures signatures, RevocationList revocations, Acceptor acceptor) {
+  Guard(
+      SslContext tls, SignatureChecker signatures, RevocationList revocations, Acceptor acceptor) {
     this.tls = tls;
     this.signatures = signatures;
     this.revocations = revocations;

@@ -41,12 +41,12 @@ final class RevocationList {
   private record Held(
       List<Signed> lists, SignedRevocations signed, Map<String, Revocation> bySubject) {}
 
-  private final Signatures signatures;
+  private final SignatureChecker signatures;
   private final Object saving = new Object();
   private volatile Held held =
       new Held(List.of(), SignedRevocations.getDefaultInstance(), Map.of());
 
-  RevocationList(Signatures signatures) {
+  RevocationList(SignatureChecker signatures) {
     this.signatures = signatures;
   }
 

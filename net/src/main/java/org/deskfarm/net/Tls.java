@@ -24,7 +24,7 @@ final class Tls {
   private final Map<Protocol, SslContext> clients = new ConcurrentHashMap<>();
   private volatile @Nullable SslContext server;
 
-  Tls(Credentials credentials, Signatures signatures) throws SSLException {
+  Tls(Credentials credentials, SignatureChecker signatures) throws SSLException {
     key = new OneKey(credentials);
     try {
       trust = signatures.trust();

@@ -40,10 +40,10 @@ public final class Transport implements Network, AutoCloseable {
   private volatile @Nullable Receiver receiver;
 
   public Transport(Credentials credentials, Loop loop) throws IOException {
-    this(credentials, loop, new Signatures(credentials.authority));
+    this(credentials, loop, new SignatureChecker(credentials.authority));
   }
 
-  Transport(Credentials credentials, Loop loop, Signatures signatures) throws IOException {
+  Transport(Credentials credentials, Loop loop, SignatureChecker signatures) throws IOException {
     this.loop = loop;
     this.connector = new Connector(credentials, signatures);
     this.streams = new Streams(connector);

@@ -46,7 +46,9 @@ class CallersTest {
   @BeforeEach
   void start() throws Exception {
     Credentials own = office.authority.issue(new Identity(Role.PEER, "peer"));
-    peer = office.node(own, new Signatures(own.authority, natively ? NativeCrypto.PROVIDER : null));
+    peer =
+        office.node(
+            own, new SignatureChecker(own.authority, natively ? NativeCrypto.PROVIDER : null));
     peer.transport.streams().serveWith(stream -> stream.sendMessage(stream.receiveMessage()));
   }
 

@@ -70,13 +70,13 @@ class FuzzTest {
   void revocations() throws Exception {
     X509Certificate root = profile.credentials().authority;
     SignedRevocations good =
-        new RevocationList(new Signatures(root))
+        new RevocationList(new SignatureChecker(root))
             .sign(authority.appoint(), List.of(IssuerTest.revocation("ann", 2)));
     fuzz(
         good.toByteArray(),
         IOException.class,
         input -> {
-          var list = new RevocationList(new Signatures(root));
+          var list = new RevocationList(new SignatureChecker(root));
           if (list.adopt(SignedRevocations.parseFrom(input))) {
             assertThat(list.signed().getList()).isEqualTo(good.getList());
           }

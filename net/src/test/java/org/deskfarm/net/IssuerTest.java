@@ -78,7 +78,7 @@ class IssuerTest {
   @Test
   void aListCountsOnlyIfTheIssuerSignedItAndOutlastsARestart(@TempDir Path folder)
       throws Exception {
-    var list = new RevocationList(new Signatures(anyone.authority));
+    var list = new RevocationList(new SignatureChecker(anyone.authority));
     List<Revocation> ann = List.of(revocation("ann", 2));
     Issuer pretender =
         Issuer.newBuilder()
@@ -93,7 +93,7 @@ class IssuerTest {
     assertThat(list.adopt(list.sign(issuer, List.of(revocation("bob", 5))))).isTrue();
 
     list.save(folder.resolve("list"));
-    var restarted = new RevocationList(new Signatures(anyone.authority));
+    var restarted = new RevocationList(new SignatureChecker(anyone.authority));
     restarted.load(folder.resolve("list"));
     Credentials old = certified(Role.USER, "ann", 1);
     assertThat(restarted.bars(old.identity(), old.certificate)).isTrue();
@@ -101,16 +101,16 @@ class IssuerTest {
 
   @Test
   void theListsOfTwoHistoriesBothCountWhicheverIsMetFirst(@TempDir Path folder) throws Exception {
-    var signer = new RevocationList(new Signatures(anyone.authority));
+    var signer = new RevocationList(new SignatureChecker(anyone.authority));
     var lists =
         List.of(
             signer.sign(issuer, List.of(revocation("ann", 2))),
             signer.sign(issuer, List.of(revocation("bob", 5), revocation("cat", 6))));
     for (var order : List.of(lists, lists.reversed())) {
-      var list = new RevocationList(new Signatures(anyone.authority));
+      var list = new RevocationList(new SignatureChecker(anyone.authority));
       order.forEach(list::adopt);
       list.save(folder.resolve("list"));
-      var restarted = new RevocationList(new Signatures(anyone.authority));
+      var restarted = new RevocationList(new SignatureChecker(anyone.authority));
       restarted.load(folder.resolve("list"));
 
       for (String name : List.of("ann", "bob", "cat")) {

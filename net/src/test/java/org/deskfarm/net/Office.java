@@ -26,7 +26,7 @@ final class Office implements AutoCloseable {
     final Transport transport;
     final Contact contact;
 
-    Node(Credentials credentials, Signatures signatures) throws IOException {
+    Node(Credentials credentials, SignatureChecker signatures) throws IOException {
       transport = new Transport(credentials, loop, signatures);
       transport.receiveWith(this);
       contact =
@@ -61,10 +61,10 @@ final class Office implements AutoCloseable {
   }
 
   Node node(Credentials credentials) throws IOException {
-    return node(credentials, new Signatures(credentials.authority));
+    return node(credentials, new SignatureChecker(credentials.authority));
   }
 
-  Node node(Credentials credentials, Signatures signatures) throws IOException {
+  Node node(Credentials credentials, SignatureChecker signatures) throws IOException {
     var node = new Node(credentials, signatures);
     own(node.transport);
     own(node.loop);

@@ -20,19 +20,19 @@ import org.slf4j.LoggerFactory;
  * JVM the JDK's first signature takes longer than loading that library, and each later one most of
  * a handshake's time.
  */
-final class Signatures {
-  private static final Logger log = LoggerFactory.getLogger(Signatures.class);
+final class SignatureChecker {
+  private static final Logger log = LoggerFactory.getLogger(SignatureChecker.class);
 
   private final X509Certificate authority;
 
   /** Null leaves it to the JDK. */
   private final @Nullable Provider provider;
 
-  Signatures(X509Certificate authority) {
+  SignatureChecker(X509Certificate authority) {
     this(authority, NativeCrypto.PROVIDER);
   }
 
-  Signatures(X509Certificate authority, @Nullable Provider provider) {
+  SignatureChecker(X509Certificate authority, @Nullable Provider provider) {
     this.authority = authority;
     this.provider = provider != null && works(provider, authority) ? provider : null;
   }
