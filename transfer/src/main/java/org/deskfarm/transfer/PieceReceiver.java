@@ -30,7 +30,7 @@ final class PieceReceiver implements AutoCloseable {
   /** On a slow link, whoever watches the read must not wait for a whole batch to hear of it. */
   private static final long LONGEST_BATCH_NANOS = MILLISECONDS.toNanos(100);
 
-  /** So that progress shows even on a slow link. */
+  /** Until the link has proved quick, so that progress shows even on a slow one. */
   private static final int MOST_AWAITED_BYTES = 128 << 10;
 
   private record Awaited(int run, Extent.Builder piece) {}
@@ -54,6 +54,7 @@ final class PieceReceiver implements AutoCloseable {
   private final List<Awaited> awaited = new ArrayList<>();
 
   private int awaitedBytes;
+  private boolean slow = true;
 
   private final List<Whole> untold = new ArrayList<>();
   private long flushedAt = System.nanoTime();
@@ -105,7 +106,7 @@ final class PieceReceiver implements AutoCloseable {
   private void receiveRun(int run, long id) throws IOException {
     List<Extent.Builder> pieces = new ArrayList<>(sections.length);
     for (int place = 0; place < sections.length; place++) {
-      if (lengths.pending() == 0 || awaitedBytes >= MOST_AWAITED_BYTES) {
+      if (lengths.pending() == 0 || (slow && awaitedBytes >= MOST_AWAITED_BYTES)) {
         takeAwaited();
         if (System.nanoTime() - flushedAt > LONGEST_BATCH_NANOS) {
           flush();
@@ -136,7 +137,9 @@ final class PieceReceiver implements AutoCloseable {
   }
 
   private void takeAwaited() throws IOException {
+    long began = System.nanoTime();
     stream.receive(batch.slice(batch.position(), awaitedBytes));
+    slow = awaitedBytes == 0 ? slow : System.nanoTime() - began > LONGEST_BATCH_NANOS;
     progress.accept(awaitedBytes);
     batch.position(batch.position() + awaitedBytes);
     awaitedBytes = 0;

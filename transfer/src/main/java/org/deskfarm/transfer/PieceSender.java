@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * unexamined: every reader verifies them, and has the holder check a copy that fails.
  */
 public final class PieceSender implements AutoCloseable {
-  private static final int BATCH_BYTES = 256 << 10;
+  private static final int BATCH_BYTES = BulkStream.BODY_BYTES;
 
   /** Each read may cost a seek, and a second one has the system read ahead what nobody wants. */
   private static final int LONGEST_READ_BYTES = 2 << 20;
