@@ -6,8 +6,9 @@ import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 
 /**
- * How slowly each peer has computed one job's tasks, beside the peers that ran such tasks at the
- * same time. Means are geometric, so that one heavy task doesn't make a slow peer.
+ * How slowly each peer will reduce, by how it has computed one job's tasks beside the peers that
+ * ran such tasks at the same time. Means are geometric, so that one heavy task doesn't make a slow
+ * peer.
  */
 final class Paces {
   /** A peer's pace is of about so many of its latest tasks. */
@@ -18,6 +19,20 @@ final class Paces {
 
   /** A shorter time says more about the task's start than about the peer. */
   private static final long LEAST_MILLIS = 20;
+
+  /**
+   * A map shares its cores with the shuffle, which some PCs carry more of, and which is over by the
+   * reduces. So this part of a peer's difference from the others in the maps doesn't last.
+   */
+  private static final double PASSING_PART = 0.6;
+
+  /** What goes beyond that is the PC's own. */
+  private static final double MOST_PASSING = StrictMath.log(1.6);
+
+  /** One reduce varies more than PCs do, so a peer's maps count for as much as this many. */
+  private static final double REDUCES_LIKE_THE_MAPS = 2;
+
+  private record Own(Mean maps, Mean reduces) {}
 
   private static final class Mean {
     private double sum;
@@ -30,30 +45,37 @@ final class Paces {
     }
   }
 
-  private final Map<WorkerState, Mean> ofPeer = new HashMap<>();
+  private final Map<WorkerState, Own> ofPeer = new HashMap<>();
   private final Mean maps = new Mean();
   private final Mean reduces = new Mean();
 
   /** A peer's first task ran in a cold worker, and doesn't count. */
   void finished(Attempt attempt, long bytes, long runMillis, int slots) {
-    Mean own = ofPeer.putIfAbsent(attempt.worker, new Mean());
+    Own own = ofPeer.putIfAbsent(attempt.worker, new Own(new Mean(), new Mean()));
     if (own != null) {
       double pace = StrictMath.log((double) Math.max(LEAST_MILLIS, runMillis) / Math.max(1, bytes));
       Mean usual = attempt.task.hasRange() ? reduces : maps;
       usual.add(pace, Math.max(TASKS_REMEMBERED, slots));
-      own.add(pace - usual.sum / usual.count, TASKS_REMEMBERED);
+      (attempt.task.hasRange() ? own.reduces : own.maps)
+          .add(pace - usual.sum / usual.count, TASKS_REMEMBERED);
     }
   }
 
   /** 1 for most peers, and 2 for one that takes twice as long. */
   double slowness(WorkerState worker) {
-    Mean own = ofPeer.get(worker);
-    return own == null ? 1 : StrictMath.exp(own.sum / (own.count + TASKS_ASSUMED));
+    Own own = ofPeer.get(worker);
+    if (own == null) {
+      return 1;
+    }
+    double inMaps = own.maps.sum / (own.maps.count + TASKS_ASSUMED);
+    double lasting = inMaps - Math.clamp(PASSING_PART * inMaps, -MOST_PASSING, MOST_PASSING);
+    double weight = Math.min(REDUCES_LIKE_THE_MAPS, own.maps.count + TASKS_ASSUMED);
+    return StrictMath.exp((weight * lasting + own.reduces.sum) / (weight + own.reduces.count));
   }
 
   boolean knows(WorkerState worker) {
-    Mean own = ofPeer.get(worker);
-    return own != null && own.count > 0;
+    Own own = ofPeer.get(worker);
+    return own != null && own.maps.count + own.reduces.count > 0;
   }
 
   void left(WorkerState worker) {

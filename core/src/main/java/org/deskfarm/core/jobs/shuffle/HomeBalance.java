@@ -20,9 +20,6 @@ final class HomeBalance {
 
   private static final double TOLERATED_PART = 0.1;
 
-  /** A quick peer may only have had less else to do, so just this power of its pace is trusted. */
-  private static final double TRUST_IN_SPEED = 0.5;
-
   /** A home reduces this much while a newcomer connects to the holders and warms its worker. */
   private static final double START_BYTES = 100_000_000;
 
@@ -45,7 +42,7 @@ final class HomeBalance {
     private double endOfOneMore;
 
     Home(int slots, double slowness, double start) {
-      this.slowness = slowness < 1 ? StrictMath.pow(slowness, TRUST_IN_SPEED) : slowness;
+      this.slowness = slowness;
       this.start = start;
       freeAt = new double[slots];
     }
