@@ -46,6 +46,11 @@ final class BandListing {
    */
   private static final long ROUND_BYTES_PER_READ = 1_000_000;
 
+  /**
+   * Near the end, a round has this many times what is still to come. Gathering outruns the maps.
+   */
+  private static final int SHRINKING = 2;
+
   /** What a reduce may be waiting for is never held back for longer. */
   private static final long URGENT_MILLIS = 200;
 
@@ -243,7 +248,7 @@ final class BandListing {
    * @param mapped the part of the input that {@code allBytes} came from
    */
   static boolean worthARound(long newBytes, long allBytes, double mapped, long worthwhileBytes) {
-    return newBytes >= worthwhileBytes || newBytes * mapped >= allBytes * (1 - mapped);
+    return newBytes >= worthwhileBytes || newBytes * mapped >= SHRINKING * allBytes * (1 - mapped);
   }
 
   private void listNews(Run run) {
