@@ -2,15 +2,13 @@ package org.deskfarm.core.jobs.schedule;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.deskfarm.core.jobs.cluster.Attempt;
-import org.deskfarm.core.jobs.cluster.WorkerState;
 
 /**
  * How slowly each peer will reduce, by how it has computed one job's tasks beside the peers that
  * ran such tasks at the same time. Means are geometric, so that one heavy task doesn't make a slow
  * peer.
  */
-final class Paces {
+final class Paces<P> {
   /** A peer's pace is of about so many of its latest tasks. */
   private static final int TASKS_REMEMBERED = 20;
 
@@ -45,25 +43,24 @@ final class Paces {
     }
   }
 
-  private final Map<WorkerState, Own> ofPeer = new HashMap<>();
+  private final Map<P, Own> ofPeer = new HashMap<>();
   private final Mean maps = new Mean();
   private final Mean reduces = new Mean();
 
   /** A peer's first task ran in a cold worker, and doesn't count. */
-  void finished(Attempt attempt, long bytes, long runMillis, int slots) {
-    Own own = ofPeer.putIfAbsent(attempt.worker, new Own(new Mean(), new Mean()));
+  void finished(P peer, boolean reduce, long bytes, long runMillis, int slots) {
+    Own own = ofPeer.putIfAbsent(peer, new Own(new Mean(), new Mean()));
     if (own != null) {
       double pace = StrictMath.log((double) Math.max(LEAST_MILLIS, runMillis) / Math.max(1, bytes));
-      Mean usual = attempt.task.hasRange() ? reduces : maps;
+      Mean usual = reduce ? reduces : maps;
       usual.add(pace, Math.max(TASKS_REMEMBERED, slots));
-      (attempt.task.hasRange() ? own.reduces : own.maps)
-          .add(pace - usual.sum / usual.count, TASKS_REMEMBERED);
+      (reduce ? own.reduces : own.maps).add(pace - usual.sum / usual.count, TASKS_REMEMBERED);
     }
   }
 
   /** 1 for most peers, and 2 for one that takes twice as long. */
-  double slowness(WorkerState worker) {
-    Own own = ofPeer.get(worker);
+  double slowness(P peer) {
+    Own own = ofPeer.get(peer);
     if (own == null) {
       return 1;
     }
@@ -73,12 +70,12 @@ final class Paces {
     return StrictMath.exp((weight * lasting + own.reduces.sum) / (weight + own.reduces.count));
   }
 
-  boolean knows(WorkerState worker) {
-    Own own = ofPeer.get(worker);
+  boolean knows(P peer) {
+    Own own = ofPeer.get(peer);
     return own != null && own.maps.count + own.reduces.count > 0;
   }
 
-  void left(WorkerState worker) {
-    ofPeer.remove(worker);
+  void left(P peer) {
+    ofPeer.remove(peer);
   }
 }

@@ -91,7 +91,7 @@ final class Planner {
   private final RebuildLimit rebuildLimit;
   private final MapPlanner maps;
   final ReducePlanner reduces;
-  private final Paces paces = new Paces();
+  private final Paces<WorkerState> paces = new Paces<>();
   final Backups backups;
   private final PeerBlocklist blocklist = new PeerBlocklist();
   final FailureClassifier failures;
@@ -537,7 +537,12 @@ final class Planner {
     }
     costs.finished(attempt.worker, attempt.task);
     speculator.finished(attempt, done.getTimes());
-    paces.finished(attempt, bytes(attempt), done.getTimes().getRunMillis(), context.slots());
+    paces.finished(
+        attempt.worker,
+        attempt.task.hasRange(),
+        bytes(attempt),
+        done.getTimes().getRunMillis(),
+        context.slots());
     progressedAt = context.now();
   }
 

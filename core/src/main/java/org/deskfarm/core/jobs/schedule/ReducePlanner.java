@@ -41,7 +41,7 @@ final class ReducePlanner {
   private final TaskCosts costs;
   private final Speculator speculator;
   private final Crossings crossings;
-  private final Paces paces;
+  private final Paces<WorkerState> paces;
 
   /** What reduces are fetching from other floors. */
   private long importingBytes;
@@ -58,7 +58,7 @@ final class ReducePlanner {
       TaskCosts costs,
       Speculator speculator,
       Crossings crossings,
-      Paces paces) {
+      Paces<WorkerState> paces) {
     this.paces = paces;
     this.job = job;
     this.context = context;
