@@ -5,6 +5,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.input.values.TypedValue;
+import org.deskfarm.format.scan.Words;
 
 /**
  * What people and programs write where a number or a date is missing. However many there are, they
@@ -41,8 +42,21 @@ final class MissingMarkers {
 
   /** Quick. Dashes, dots and question marks alone are markers too. */
   static boolean isWord(Text value) {
+    if (startsTooLong(value)) {
+      return false;
+    }
     int letters = lettersOf(value);
     return letters == 0 || (letters != -1 && Arrays.binarySearch(WORDS, letters) >= 0);
+  }
+
+  /** Counts eight bytes at a time those that are no spaces, which settles most free text. */
+  private static boolean startsTooLong(Text value) {
+    int count = 0;
+    for (int at = 0; at + Long.BYTES <= value.length() && count <= LONGEST; at += Long.BYTES) {
+      long word = Words.at(value.bytes(), value.offset() + at);
+      count += Long.BYTES - Long.bitCount(Words.matches(word, Words.repeat(' ')));
+    }
+    return count > LONGEST;
   }
 
   /** A hash, which is 0 with no letters; or -1 if it has a digit, is long, or isn't ASCII. */
