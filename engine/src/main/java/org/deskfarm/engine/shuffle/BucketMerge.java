@@ -159,9 +159,6 @@ final class BucketMerge extends SortedBatches {
   private void sort() {
     count = rows.size;
     order = order.length < count ? new int[rows.capacity()] : order;
-    for (int row = 0; row < count; row++) {
-      order[row] = row;
-    }
-    sorter.sort(order, 0, count);
+    sorter.sortAll(order);
   }
 }

@@ -1,6 +1,5 @@
 package org.deskfarm.engine.shuffle;
 
-import java.util.Arrays;
 import org.deskfarm.format.column.Bits;
 
 /**
@@ -11,7 +10,7 @@ import org.deskfarm.format.column.Bits;
  * piece's keys would each be longer by that much: nine bits of a record, with 512 partitions.
  */
 final class Partitioner {
-  private final int partitionFields;
+  final int partitionFields;
   private final int partitions;
 
   /** How many low bits of the first field a partition implies. */
@@ -28,9 +27,18 @@ final class Partitioner {
     lowBits = (1L << impliedBits) - 1;
   }
 
-  /** Writes the partitions of some rows into the same places of an array. */
-  void choose(Rows rows, int from, int to, long[] chosen) {
-    hash(rows, from, to, impliedBits, chosen);
+  /**
+   * Writes the partitions of some rows into the same places of an array.
+   *
+   * @param hashes the rows' {@link RowHash}es as far as the partition fields go
+   */
+  void choose(Rows rows, long[] hashes, int from, int to, long[] chosen) {
+    if (impliedBits == 0) {
+      System.arraycopy(hashes, from, chosen, from, to - from);
+      finish(chosen, from, to);
+    } else {
+      hash(rows, from, to, impliedBits, chosen);
+    }
     long[] first = rows.columns[0];
     for (int row = from; row < to; row++) {
       long beyond = scaled(chosen[row]) + (first[row] & lowBits) - partitions;
@@ -64,14 +72,13 @@ final class Partitioner {
   }
 
   private void hash(Rows rows, int from, int to, int shift, long[] hashes) {
-    if (impliedBits == 0) {
-      Arrays.fill(hashes, from, to, RowHash.SEED);
-      RowHash.extend(hashes, rows, from, to, 0, partitionFields);
-    } else {
-      RowHash.start(hashes, rows.columns[0], shift, from, to);
-      RowHash.extend(hashes, rows, from, to, 1, partitionFields);
-    }
-    // A loop of its own, since a longer one gets no vectors.
+    RowHash.start(hashes, rows.columns[0], shift, from, to);
+    RowHash.extend(hashes, rows, from, to, 1, partitionFields);
+    finish(hashes, from, to);
+  }
+
+  /** A loop of its own, since a longer one gets no vectors. */
+  private static void finish(long[] hashes, int from, int to) {
     for (int row = from; row < to; row++) {
       hashes[row] = RowHash.finish(hashes[row]);
     }

@@ -215,14 +215,15 @@ public final class RecordSink {
     int from = rows.size;
     int count = open - from;
     Arrays.fill(hashes, from, open, RowHash.SEED);
-    RowHash.extend(hashes, rows, from, open, 0, rows.keyFields);
+    RowHash.extend(hashes, rows, from, open, 0, partitioner.partitionFields);
+    if (!partitionsGiven) {
+      partitioner.choose(rows, hashes, from, open, sections);
+    }
+    RowHash.extend(hashes, rows, from, open, partitioner.partitionFields, rows.keyFields);
     if (foldTable != null) {
       System.arraycopy(hashes, from, keyHashes, 0, count);
     }
     RowHash.extend(hashes, rows, from, open, rows.keyFields, rows.width);
-    if (!partitionsGiven) {
-      partitioner.choose(rows, from, open, sections);
-    }
     router.route(rows, sections, from, open);
     sums.add(hashes, sections, from, open);
     addToSplits(from);

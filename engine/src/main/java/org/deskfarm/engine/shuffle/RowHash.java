@@ -80,7 +80,14 @@ final class RowHash {
   private static long extendByText(long hash, Rows rows, long cell) {
     int offset = Rows.offset(cell);
     int length = Rows.length(cell);
-    if (length > LONGEST_MIXED) {
+    if (length <= Rows.COPY_SLACK) {
+      // As the loop below, with no branch on a length that varies from word to word.
+      long one = mix(hash, rows.word(offset, length));
+      long two = mix(one, rows.word(offset + Long.BYTES, length - Long.BYTES));
+      long mixed =
+          hash ^ ((hash ^ one) & -length >> 31) ^ ((one ^ two) & (Long.BYTES - length) >> 31);
+      return mix(mixed, length);
+    } else if (length > LONGEST_MIXED) {
       return mix(mix(hash, ReadBack.checksum(rows.text, offset, length) & 0xffffffffL), length);
     }
     for (int done = 0; done < length; done += Long.BYTES) {

@@ -1,6 +1,7 @@
 package org.deskfarm.engine.shuffle;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.deskfarm.format.column.Bits;
 
@@ -55,12 +56,11 @@ final class RowPacking {
 
   /** Writes one word of the first so many rows. */
   void pack(int word, long[][] columns, int count, long[] into) {
-    long kept = 0;
+    Arrays.fill(into, 0, count, SIGN);
     for (int i = 0; i < parts.size(); i++) {
       Part part = parts.get(i);
-      if (part.word == word) {
-        pack(part, bases[part.column], columns[part.column], count, kept, into);
-        kept = -1;
+      if (part.word == word && part.mask != 0) {
+        pack(part, bases[part.column], columns[part.column], count, into);
       }
     }
   }
@@ -69,7 +69,11 @@ final class RowPacking {
   void unpack(long[][] packed, int count, int from, int to, long[][] columns) {
     for (int i = 0; i < parts.size(); i++) {
       Part part = parts.get(i);
-      if (part.column >= from && part.column < to) {
+      if (part.column < from || part.column >= to) {
+        continue;
+      } else if (part.mask == 0) {
+        Arrays.fill(columns[part.column], 0, count, bases[part.column]);
+      } else {
         unpack(part, bases[part.column], packed[part.word], count, columns[part.column]);
       }
     }
@@ -93,14 +97,12 @@ final class RowPacking {
     return bits == 0 ? 0 : -1L >>> -bits;
   }
 
-  private static void pack(Part part, long base, long[] cells, int count, long kept, long[] words) {
+  private static void pack(Part part, long base, long[] cells, int count, long[] words) {
     long mask = part.mask;
     int skipped = part.skipped;
     int shift = part.shift;
-    long sign = SIGN & ~kept;
     for (int row = 0; row < count; row++) {
-      words[row] =
-          (words[row] & kept) ^ sign ^ ((((cells[row] - base) >>> skipped) & mask) << shift);
+      words[row] ^= (((cells[row] - base) >>> skipped) & mask) << shift;
     }
   }
 

@@ -2,6 +2,7 @@ package org.deskfarm.engine.shuffle;
 
 import java.util.Arrays;
 import org.deskfarm.format.column.Bits;
+import org.deskfarm.format.column.Sums;
 
 /**
  * Sorts row numbers by all of their rows' fields, mostly without comparing them. Records whose keys
@@ -68,8 +69,21 @@ final class RowSorter {
   /** Until its first range has been taken, the rows of the sort at hand. */
   private int wholeCount;
 
+  /** Whether the range at hand is all the rows, as they lie. */
+  private boolean inPlace;
+
   RowSorter(Rows rows) {
     this.rows = rows;
+  }
+
+  /** Lists all the rows in order. */
+  void sortAll(int[] order) {
+    for (int row = 0, size = rows.size; row < size; row++) {
+      order[row] = row;
+    }
+    inPlace = true;
+    sort(order, 0, rows.size);
+    inPlace = false;
   }
 
   void sort(int[] order, int from, int to) {
@@ -92,6 +106,7 @@ final class RowSorter {
       field = pending[pendingSize + 2];
       textOffset = pending[pendingSize + 3];
       sortRange(order, pending[pendingSize], pending[pendingSize + 1]);
+      inPlace = false;
     }
   }
 
@@ -263,16 +278,13 @@ final class RowSorter {
   }
 
   private void loadNumbers(long[] column, int count) {
-    long low = Long.MAX_VALUE;
-    long high = Long.MIN_VALUE;
-    for (int i = 0; i < count; i++) {
-      long digit = column[unsorted[i]];
-      digits[i] = digit;
-      low = Math.min(low, digit);
-      high = Math.max(high, digit);
+    if (inPlace) {
+      System.arraycopy(column, 0, digits, 0, count);
+    } else {
+      Rows.gather(column, unsorted, 0, count, digits);
     }
-    smallest = low;
-    largest = high;
+    smallest = Sums.smallest(digits, count);
+    largest = Sums.largest(digits, count);
     rowsWithMoreText = 0;
   }
 

@@ -168,7 +168,7 @@ final class SectionSorter {
   /** The words start with the section, so one sort serves all the sections. */
   private void sortWords(int sections) {
     bySection.sort(words.columns[0], words.size, 0, 1);
-    sorter.sort(bySection.order, 0, words.size);
+    sorter.sortAll(bySection.order);
     words.arrange(bySection.order);
     if (sections > 1) {
       unpack(rows.width);

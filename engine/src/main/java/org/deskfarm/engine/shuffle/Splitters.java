@@ -39,7 +39,10 @@ final class Splitters {
     }
   }
 
-  /** Writes each row's bucket: the number of splitters that are not above it. */
+  /**
+   * Writes each row's bucket: the number of splitters that are not above it. One that has a cell to
+   * itself is taken to lie at that cell's end.
+   */
   void place(Rows rows, long[] buckets) {
     long[] keys = rows.columns[0];
     char[] before = this.before;
@@ -47,7 +50,7 @@ final class Splitters {
       int cell = cell(keys[row]);
       int first = before[cell];
       int end = before[cell + 1];
-      buckets[row] = first == end ? first : search(rows, row, first, end - first);
+      buckets[row] = end - first <= 1 ? first : search(rows, row, first, end - first);
     }
   }
 

@@ -70,7 +70,8 @@ class PartitioningTest extends ShuffleFixture {
       rows.setText(0, 0, key.getBytes(ISO_8859_1), 0, key.length());
       rows.setNumber(0, 1, -key.length());
       long[] partition = new long[1];
-      new Partitioner(textFirst, 400).choose(rows, 0, 1, partition);
+      long[] hashes = {RowHash.extend(RowHash.SEED, rows, 0, 0)};
+      new Partitioner(textFirst, 400).choose(rows, hashes, 0, 1, partition);
       found.add((int) partition[0]);
     }
     assertThat(found).containsExactly(99, 242, 273, 247);

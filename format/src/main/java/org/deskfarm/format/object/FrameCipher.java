@@ -2,12 +2,14 @@ package org.deskfarm.format.object;
 
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.util.Arrays;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /** AES-256-GCM on frames. */
 final class FrameCipher {
@@ -17,6 +19,9 @@ final class FrameCipher {
 
   private final Cipher cipher;
   private final Mac mac;
+
+  /** A reduce derives thousands of keys from one. */
+  private byte @Nullable [] macKey;
 
   // Given an array, Conscrypt copies all of it, however small a part is meant.
   private ByteBuffer input = ByteBuffer.allocateDirect(0);
@@ -44,7 +49,10 @@ final class FrameCipher {
 
   private SecretKey derive(byte[] key, byte[] place) {
     try {
-      mac.init(new SecretKeySpec(key, MAC));
+      if (!Arrays.equals(key, macKey)) {
+        mac.init(new SecretKeySpec(key, MAC));
+        macKey = key.clone();
+      }
       return new SecretKeySpec(mac.doFinal(place), "AES");
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException("not a usable key", e);
