@@ -195,3 +195,8 @@ That is two settings and no profile, and no quicker than it once was on CSV, so 
 
 **The question, written before the run:** why is a cold job twice a warm one, why does a frozen leader cost 20 s, and what do storms wait for while a third of the cores idle?
 None of the three shows in the model or on one machine, and the last run kept no logs or profiles of them.
+
+## Load, for the first time in this release
+
+**The question, written before the run:** with 10 GB on each PC and disks of 100 MiB/s, has anything been gained on 0.5.0, and does the queue for syncs help or harm?
+The model expects no gain: 61.6 s calm, and 90.3 with a crash of 30%. One machine can't cap forty disks and ports apart.
