@@ -73,7 +73,7 @@ final class ChangeOutput {
   private static boolean describesItsChunks(TaskOutput output) {
     for (WrittenFile file : output.getWrittenList()) {
       PartVectors vectors = file.getTable().getVectors();
-      if (file.getTable().hasPart() || file.getTable().hasErasedKeys()
+      if ((file.getTable().hasPart() || file.getTable().hasErasedKeys())
           ? file.getChunks() < 1
           : !file.getTable().hasVectors()
               || file.getChunks() != 1

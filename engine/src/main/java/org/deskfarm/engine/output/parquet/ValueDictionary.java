@@ -46,7 +46,7 @@ final class ValueDictionary {
     long hash = 0;
     for (int at = from; at < to; at += Long.BYTES) {
       int spare = Math.max(0, at + Long.BYTES - to);
-      hash = ObjectIds.hash(hash + (Words.at(bytes, at) << Byte.SIZE * spare));
+      hash = ObjectIds.hash(hash + (Words.at(bytes, at) << (Byte.SIZE * spare)));
     }
     int slot = (int) hash & (slots.length - 1);
     for (int known; (known = slots[slot]) != 0; slot = (slot + 1) & (slots.length - 1)) {
