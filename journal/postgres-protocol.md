@@ -24,6 +24,9 @@
 | R's odbc with dbplyr, not in the tests | Nothing |
 | asyncpg, not in the tests | It sends no types, and expects the server to infer them. We say text, so it takes only strings as parameters |
 
+JDBC's `setDate` always failed: it sends `2024-03-01 +01` with no type. Such a value now gets a midnight put in, even if it was meant as text.
+Three values were read wrongly in silence: a list with spaces after its commas, bytes in the older spelling, and `'1.2345'::numeric`, which DuckDB rounds to three places.
+
 RPostgres, ADBC and the BI tools themselves have not been tried.
 
 ## Known gaps

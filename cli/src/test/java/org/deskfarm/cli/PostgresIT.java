@@ -1,5 +1,8 @@
 package org.deskfarm.cli;
 
+import org.postgresql.util.PGobject;
+import java.util.Calendar;
+import java.util.TimeZone;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -121,6 +124,43 @@ final class PostgresIT {
           assertThat(got).isEqualTo(values.get(at));
         }
         assertThat(row.getObject(values.size() + 1)).isNull();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "prepareThreshold=-1", "preferQueryMode=simple"})
+  void parametersMeanWhatTheyDoInPostgreSql(String option) throws Exception {
+    try (Connection connection = connect(PASSWORD, option);
+        PreparedStatement query =
+            connection.prepareStatement(
+                "SELECT id, ?, ? * 1, INTERVAL 3 DAY FROM \"/paid\" WHERE day = ?")) {
+      query.setString(1, "007");
+      query.setBigDecimal(2, new BigDecimal("1.23456"));
+      query.setDate(
+          3, java.sql.Date.valueOf("2024-03-01"), Calendar.getInstance(TimeZone.getTimeZone("GMT+9")));
+      try (ResultSet row = query.executeQuery()) {
+        assertThat(row.next()).isTrue();
+        assertThat(List.of(row.getString(1), row.getString(2), row.getString(3), row.getObject(4).toString()))
+            .containsExactly("60", "007", "1.23456", "3 days");
+      }
+    }
+  }
+
+  @Test
+  void listsAndBytesAreReadInEachOfTheirSpellings() throws Exception {
+    try (Connection connection = connect(PASSWORD, "");
+        PreparedStatement query = connection.prepareStatement("SELECT array_to_string(?, '|') || hex(?)")) {
+      List<String> typed = List.of("_text", "{ motor , a b\\,c, \" d \"}", "bytea", "ab\\\\\\001");
+      for (int at = 0; at < 2; at++) {
+        var value = new PGobject();
+        value.setType(typed.get(2 * at));
+        value.setValue(typed.get(2 * at + 1));
+        query.setObject(at + 1, value);
+      }
+      try (ResultSet row = query.executeQuery()) {
+        assertThat(row.next()).isTrue();
+        assertThat(row.getString(1)).isEqualTo("motor|a b,c| d 61625C01");
       }
     }
   }

@@ -1,5 +1,8 @@
 package org.deskfarm.cli.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.regex.Matcher;
+import java.io.ByteArrayOutputStream;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonNull;
@@ -46,7 +49,14 @@ final class PgParameters {
           1231,
           PgType.NUMERIC);
 
-  private static final Pattern ELEMENT = Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\"|[^{},]++");
+  private static final Pattern ELEMENT = Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\"|(?:[^{},\\s\\\\]++|\\\\.)++(?:\\s++(?:[^{},\\s\\\\]++|\\\\.)++)*+", Pattern.DOTALL);
+  private static final Pattern ESCAPED_BYTE = Pattern.compile("\\\\(\\\\|[0-3][0-7]{2})|[^\\\\]+");
+
+  /** So JDBC sends a date, with no type. DuckDB takes a zone only after a time. */
+  static final String ZONED_DATE = "(\\d{4}-\\d\\d-\\d\\d) ([+-]\\d\\d(?::\\d\\d){0,2})";
+
+  private static final Pattern ONLY_ZONED_DATE = Pattern.compile("\\A" + ZONED_DATE + "\\z");
+
   private static final int MOST_NUMERIC_WEIGHT = 100;
 
   private PgParameters() {}
@@ -64,12 +74,19 @@ final class PgParameters {
     }
   }
 
-  /** For describing a statement before it has values. */
-  static PlanExpression standIn(int oid) {
+  /**
+   * For describing a statement before it has values.
+   *
+   * @param typed empty text, which gives a result the right type. Otherwise NULL, which fits more
+   */
+  static PlanExpression standIn(int oid, boolean typed) {
     PgType type = PgType.withOid(oid);
-    return ARRAYS.containsKey(oid)
-        ? QueryParameters.of(new JsonArray())
-        : of(oid, true, type.bytes > 0 ? new byte[type.bytes] : null);
+    if (ARRAYS.containsKey(oid)) {
+      return QueryParameters.of(new JsonArray());
+    } else if (type == PgType.NUMERIC) {
+      return of(oid, false, "0.0".getBytes(UTF_8));
+    }
+    return of(oid, true, typed || type.bytes > 0 ? new byte[Math.max(0, type.bytes)] : null);
   }
 
   private static JsonElement read(int oid, boolean binary, byte[] value) {
@@ -78,7 +95,8 @@ final class PgParameters {
       return binary ? array(element, ByteBuffer.wrap(value)) : array(element, value);
     }
     PgType type = PgType.withOid(oid);
-    return typed(type, binary ? spelled(type, value) : spelled(type, PgMessage.decode(value)));
+    String text = binary ? spelled(type, value) : spelled(type, PgMessage.decode(value));
+    return typed(type, oid == 0 ? ONLY_ZONED_DATE.matcher(text).replaceFirst("$1 00:00:00$2") : text);
   }
 
   private static JsonElement typed(PgType type, String text) {
@@ -117,7 +135,7 @@ final class PgParameters {
     var list = new JsonArray();
     for (var each : ELEMENT.matcher(written).results().toList()) {
       String value =
-          each.group(1) == null ? each.group() : each.group(1).replaceAll("(?s)\\\\(.)", "$1");
+          (each.group(1) == null ? each.group() : each.group(1)).replaceAll("(?s)\\\\(.)", "$1");
       list.add(
           each.group().equalsIgnoreCase("NULL")
               ? JsonNull.INSTANCE
@@ -129,7 +147,8 @@ final class PgParameters {
   /** As DuckDB reads it. */
   private static String spelled(PgType type, String text) {
     return switch (type) {
-      case BYTEA -> spelled(type, HexFormat.of().parseHex(text, 2, text.length()));
+      case BYTEA ->
+          spelled(type, text.startsWith("\\x") ? HexFormat.of().parseHex(text, 2, text.length()) : unescaped(text));
       case NUMERIC -> plain(new BigDecimal(text));
       default -> text;
     };
@@ -158,6 +177,22 @@ final class PgParameters {
       case INTERVAL ->
           "%d microseconds %d days %d months".formatted(in.getLong(), in.getInt(), in.getInt());
     };
+  }
+
+  /** PostgreSQL's older spelling of bytes. */
+  private static byte[] unescaped(String text) {
+    var bytes = new ByteArrayOutputStream();
+    Matcher part = ESCAPED_BYTE.matcher(text);
+    for (int at = 0; at < text.length(); at = part.end()) {
+      if (!part.region(at, text.length()).lookingAt()) {
+        throw new IllegalArgumentException();
+      } else if (part.group(1) == null) {
+        bytes.writeBytes(part.group().getBytes(UTF_8));
+      } else {
+        bytes.write(part.group(1).equals("\\") ? '\\' : Integer.parseInt(part.group(1), 8));
+      }
+    }
+    return bytes.toByteArray();
   }
 
   private static String plain(BigDecimal number) {

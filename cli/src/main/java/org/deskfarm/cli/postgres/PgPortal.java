@@ -1,5 +1,7 @@
 package org.deskfarm.cli.postgres;
 
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
@@ -88,11 +90,22 @@ final class PgPortal implements AutoCloseable {
 
   private List<SqlColumn> columns() throws IOException {
     List<SqlColumn> columns = rows().columns();
-    if (promised != null && !outline(promised).equals(outline(columns))) {
+    if (promised != null && !holds(outline(promised), outline(columns))) {
       // In these words, drivers prepare the statement again.
       throw new PgError(PgError.UNSUPPORTED, "cached plan must not change result type");
     }
-    return columns;
+    return promised != null ? promised : columns;
+  }
+
+  /** A number with no decimals is bound as a whole number, and is spelled the same. */
+  private static boolean holds(List<PgType> promised, List<PgType> given) {
+    return promised.size() == given.size()
+        && IntStream.range(0, given.size())
+            .allMatch(
+                at ->
+                    promised.get(at) == given.get(at)
+                        || (promised.get(at) == PgType.NUMERIC
+                            && Set.of(PgType.INT2, PgType.INT4, PgType.INT8).contains(given.get(at))));
   }
 
   private static List<PgType> outline(List<SqlColumn> columns) {

@@ -36,7 +36,7 @@ record PgQueries(Cluster cluster, QueryPlanner planner, Jobs.Watcher watcher) {
 
   private static Queries.Statement statement(String text, Map<String, PlanExpression> parameters) {
     return new Queries.Statement(
-        PgText.withoutSchema(text),
+        PgText.forDuckDb(text),
         parameters,
         Cutter.usualLimits(job().getProgram().getMemoryBytes()));
   }

@@ -1,5 +1,7 @@
 package org.deskfarm.cli.postgres;
 
+import org.deskfarm.query.SqlTypes;
+import org.deskfarm.format.wire.SqlType;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -195,12 +197,7 @@ final class PgSession {
 
   private void describeStatement(String name) throws IOException {
     Prepared statement = statement(name);
-    Map<String, PlanExpression> standIns = new HashMap<>();
-    for (int number : numbers(statement)) {
-      standIns.put(Integer.toString(number), PgParameters.standIn(statement.types.get(number - 1)));
-    }
-    List<SqlColumn> columns =
-        PgCommands.givesRows(statement.text) ? commands.columns(statement.text, standIns) : null;
+    List<SqlColumn> columns = PgCommands.givesRows(statement.text) ? columns(statement) : null;
     var _ = out.int16(statement.types.size());
     for (int type : statement.types) {
       var _ = out.int32(type == 0 ? PgType.TEXT.oid : type);
@@ -212,6 +209,32 @@ final class PgSession {
       PgPortal.describe(columns, List.of(), out);
       prepared.put(name, new Prepared(statement.text, statement.types, columns));
     }
+  }
+
+  private List<SqlColumn> columns(Prepared statement) throws IOException {
+    if (statement.types.isEmpty()) {
+      return commands.columns(statement.text, Map.of());
+    }
+    List<SqlColumn> columns;
+    try {
+      columns = commands.columns(statement.text, standIns(statement, true));
+    } catch (PgError | RefusedStatementException e) {
+      checkCancelled();
+      columns = commands.columns(statement.text, standIns(statement, false));
+    }
+    // The real values may give a decimal more places, and a driver would round it to those it knows.
+    SqlType anyNumber = SqlTypes.of(SqlType.Kind.HUGEINT);
+    return columns.stream()
+        .map(each -> each.getType().getKind() == SqlType.Kind.DECIMAL ? each.toBuilder().setType(anyNumber).build() : each)
+        .toList();
+  }
+
+  private static Map<String, PlanExpression> standIns(Prepared statement, boolean typed) {
+    Map<String, PlanExpression> standIns = new HashMap<>();
+    for (int number : numbers(statement)) {
+      standIns.put(Integer.toString(number), PgParameters.standIn(statement.types.get(number - 1), typed));
+    }
+    return standIns;
   }
 
   private static List<Integer> numbers(Prepared statement) {

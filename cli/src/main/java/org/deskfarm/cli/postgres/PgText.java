@@ -1,5 +1,6 @@
 package org.deskfarm.cli.postgres;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -22,6 +23,13 @@ final class PgText {
   /** Tools put the schema before a table's name, and before a column's table. */
   private static final Pattern SCHEMA =
       Pattern.compile("(?i)(?:(?:deskfarm|\"deskfarm\")\\.)?(?:public|\"public\")\\.(?=\"/)");
+
+  /** DuckDB would round it to three places. */
+  private static final Pattern NUMERIC =
+      Pattern.compile("(?i)'([+-]?\\d+(?:\\.\\d+)?(?:e[+-]?\\d{1,2})?)'::numeric\\b(?!\\s*[(\\[])");
+
+  /** JDBC's simple mode puts a date into the statement so. */
+  private static final Pattern ZONED_DATE = Pattern.compile("\\('" + PgParameters.ZONED_DATE + "'\\)");
 
   private static final Pattern IN_ANY =
       Pattern.compile("(?i)\\b(?:ANY|ALL)\\s*\\(\\s*\\$(\\d{1,5})\\s*\\)");
@@ -86,8 +94,14 @@ final class PgText {
     return items;
   }
 
-  static String withoutSchema(String statement) {
-    return replace(statement, SCHEMA, _ -> "");
+  /** Without what drivers add, and DuckDB would not take or would take otherwise. */
+  static String forDuckDb(String statement) {
+    String text = replace(statement, SCHEMA, _ -> "");
+    text = replace(text, ZONED_DATE, date -> "('%s 00:00:00%s')".formatted(date.group(1), date.group(2)));
+    return replace(
+        text,
+        NUMERIC,
+        number -> "(" + new BigDecimal(number.group(1)).toPlainString() + ")");
   }
 
   /** Replaces the matches that start where a word does, and so not within quotes or comments. */

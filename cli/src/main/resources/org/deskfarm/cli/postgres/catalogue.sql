@@ -23,6 +23,7 @@ CREATE MACRO pg_type_is_visible(id) AS true;
 CREATE MACRO pg_get_expr(tree, id) AS NULL::VARCHAR, (tree, id, pretty) AS NULL::VARCHAR;
 CREATE MACRO pg_get_serial_sequence(stored, field) AS NULL::VARCHAR;
 CREATE MACRO pg_get_viewdef(id) AS NULL::VARCHAR, (id, pretty) AS NULL::VARCHAR;
+CREATE MACRO array_upper(items, dimension) AS len(items);
 CREATE MACRO pg_table_size(id) AS NULL::BIGINT;
 CREATE MACRO to_regclass(wanted) AS (SELECT oid FROM stored WHERE wanted IN (path, '"' || path || '"'));
 CREATE MACRO to_regtype(wanted) AS (SELECT oid FROM types WHERE wanted IN (name, spelling));
