@@ -101,6 +101,10 @@ final class JoinCutter {
   private @Nullable Relation withoutExchange(Relation build, Relation probe) {
     Relation left = join.getBuildLeft() ? build : probe;
     Relation right = join.getBuildLeft() ? probe : build;
+    Optional<BandJoin> banded = keys.isEmpty() ? BandJoin.of(join, left, right) : Optional.empty();
+    if (banded.isPresent()) {
+      return banded.get().cut(chain, left, right);
+    }
     List<Integer> places = places(left, true);
     if ((left.isSingle() && right.isSingle())
         || (!places.isEmpty() && places.equals(places(right, false)))) {

@@ -112,3 +112,20 @@ SELECT a.id, b.id FROM '/a' a ASOF LEFT JOIN '/b' b ON a.id > b.id AND a.m + b.m
 -- Equal intervals that add up differently.
 SELECT id FROM (SELECT id, d, if(id % 2 = 0, INTERVAL 1 MONTH, INTERVAL 30 DAY) AS span FROM '/a') a
 SEMI JOIN '/c' c ON day(DATE '2024-01-01' + c.id::INT + a.span) + c.id = 1;
+
+-- Bands that are empty, overlap, have no end, or end just where a cell does
+WITH ends AS (SELECT id, [NULL, 'nan'::DOUBLE, 'inf'::DOUBLE, '-inf'::DOUBLE, -0e0, 1e308, -5e-324, 64, 0.1 * id, -id, id * id, pow(2, id % 70)][id % 12 + 1] AS x,
+    [NULL, 'nan'::DOUBLE, 'inf'::DOUBLE, 0, 64, 0.1 * id + 0.3, 2 * id][id % 7 + 1] AS y FROM '/b' WHERE id < 200)
+SELECT b.id, count(*), sum(v.id) FROM ends v JOIN ends b ON v.x BETWEEN b.x AND b.y GROUP BY 1;
+
+-- Bands of decimals, written the other way round, with a further condition
+SELECT count(*), sum(a.id), sum(b.id) FROM '/a' a JOIN '/b' b ON b.m < a.m AND b.m + 30 * b.j >= a.m AND a.id % 3 <> b.id % 3;
+
+-- Bands that are narrower than a double can tell
+WITH big AS (SELECT id, 9223372036854775807 - id * id AS n FROM '/b' WHERE id < 300)
+SELECT count(*), sum(v.id - 2 * b.id) FROM big b JOIN big v ON v.n > b.n - 700 AND v.n <= b.n;
+
+-- Bands of days, some without end
+WITH days AS (SELECT id, CASE id % 40 WHEN 0 THEN DATE 'infinity' WHEN 1 THEN DATE '-infinity' ELSE d END AS d,
+    CASE id % 9 WHEN 0 THEN DATE 'infinity' ELSE d + (id % 50)::INT END AS last FROM '/a' WHERE id < 300)
+SELECT count(*), sum(v.id - 2 * b.id) FROM days v JOIN days b ON v.d BETWEEN b.d AND b.last;
