@@ -25,6 +25,10 @@ final class LeafRelations {
 
   private static final int LEAST_TEXT_BYTES = 16;
 
+  /** No file has it, since such a name is refused. So rows are counted, and nothing is decoded. */
+  private static final SqlColumn NO_COLUMN =
+      SqlColumn.newBuilder().setName("\0").setType(SqlTypes.of(Kind.BOOLEAN)).build();
+
   private LeafRelations() {}
 
   static Relation stored(SqlSource source, List<PlanColumn> columns, Relation.Ceiling ceiling) {
@@ -55,8 +59,7 @@ final class LeafRelations {
       source.addColumns(table.getColumns(node.getScan().getColumns(places.applyAsInt(column))));
     }
     if (columns.isEmpty()) {
-      source.addColumns(
-          Collections.min(table.getColumnsList(), Comparator.comparing(LeafRelations::isText)));
+      source.addColumns(NO_COLUMN);
     }
     var ceiling =
         new Relation.Ceiling(

@@ -1,5 +1,6 @@
 package org.deskfarm.sql.plan;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,13 +50,25 @@ final class DealtRows {
   private BlockSource read(SqlSource source, List<PackedRows> share) {
     List<BlockSource> wanted =
         source.getColumnsList().stream()
-            .map(each -> share.get(columns.indexOf(each)).source())
+            .map(each -> columns.contains(each) ? share.get(columns.indexOf(each)).source() : nulls(share))
             .toList();
     return into -> {
       boolean more = false;
       for (int column = 0; column < wanted.size(); column++) {
         more = wanted.get(column).next(only(into, column));
       }
+      return more;
+    };
+  }
+
+  /** For a column that the table lacks. */
+  private BlockSource nulls(List<PackedRows> share) {
+    BlockSource rows = share.getFirst().source();
+    RowBlock counted = RowBlock.of(columns.subList(0, 1));
+    return into -> {
+      boolean more = rows.next(counted);
+      into.columns().getFirst().resize(counted.rows());
+      Arrays.fill(into.columns().getFirst().nulls, 1);
       return more;
     };
   }

@@ -114,7 +114,25 @@ public final class Numbers {
     long digits = scan(text);
     long value =
         digits == NOT_PLAIN || isDoubtful(scale, true) ? NOT_PLAIN : rescale(digits, scale, 0);
+    value = value != NOT_PLAIN ? value : longestWhole(text);
     return value != NOT_PLAIN ? value : spelled(column, text, declaredMark.isEmpty()).scaled(0);
+  }
+
+  /** One of 19 digits that fits, as most 64-bit ids and hashes are; or else {@code NOT_PLAIN}. */
+  private static long longestWhole(Text text) {
+    int start = text.length() - (MOST_DIGITS + 1);
+    if (start != 0 && (start != 1 || text.byteAt(0) != '-')) {
+      return NOT_PLAIN;
+    }
+    long value = 0;
+    for (int at = start; at < text.length(); at++) {
+      if (!isDigit(text.byteAt(at))) {
+        return NOT_PLAIN;
+      }
+      value = 10 * value + text.byteAt(at) - '0';
+    }
+    // So many digits never pass 64 bits, so only the sign can be spoilt.
+    return value < 0 ? NOT_PLAIN : start == 0 ? value : -value;
   }
 
   /** The value times ten to the {@code decimals}. */

@@ -54,6 +54,8 @@ public record SpelledNumber(Column column, String written, BigDecimal value) {
       throw new BadRecordException(column + " is empty, and a number is needed");
     } else if (written.length() > LONGEST) {
       throw bad(column, written, "is too long for a number");
+    } else if (isWhole(written)) {
+      return new SpelledNumber(column, written, new BigDecimal(written));
     } else if (ACCOUNTING_ZERO.matcher(written).matches()) {
       return new SpelledNumber(column, written, BigDecimal.ZERO);
     }
@@ -85,6 +87,8 @@ public record SpelledNumber(Column column, String written, BigDecimal value) {
   public static @Nullable BigDecimal valueOf(String written, String mark) {
     if (hasStraySigns(written)) {
       return null;
+    } else if (written.length() <= LONGEST && isWhole(written)) {
+      return new BigDecimal(written);
     } else if (ACCOUNTING_ZERO.matcher(written).matches()) {
       return BigDecimal.ZERO;
     }
@@ -126,6 +130,16 @@ public record SpelledNumber(Column column, String written, BigDecimal value) {
     } catch (ArithmeticException e) {
       throw bad(column, written, "doesn't fit in 64 bits");
     }
+  }
+
+  /** As long ids are. They need no pattern. */
+  private static boolean isWhole(String written) {
+    int at = written.startsWith("-") ? 1 : 0;
+    boolean digits = at < written.length();
+    for (; digits && at < written.length(); at++) {
+      digits = written.charAt(at) >= '0' && written.charAt(at) <= '9';
+    }
+    return digits;
   }
 
   private static @Nullable Matcher parts(String written, String mark) {
