@@ -1,8 +1,5 @@
 package org.deskfarm.cli;
 
-import org.postgresql.util.PGobject;
-import java.util.Calendar;
-import java.util.TimeZone;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,9 +23,11 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
+import java.util.Calendar;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.concurrent.FutureTask;
 import org.deskfarm.cli.jobs.JobWatch;
 import org.deskfarm.cli.postgres.PostgresServer;
@@ -44,6 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.PGStream;
 import org.postgresql.core.QueryExecutorBase;
+import org.postgresql.util.PGobject;
 
 /** PostgreSQL's own JDBC driver on the gateway of an analyst, bob. */
 final class PostgresIT {
@@ -138,10 +138,17 @@ final class PostgresIT {
       query.setString(1, "007");
       query.setBigDecimal(2, new BigDecimal("1.23456"));
       query.setDate(
-          3, java.sql.Date.valueOf("2024-03-01"), Calendar.getInstance(TimeZone.getTimeZone("GMT+9")));
+          3,
+          java.sql.Date.valueOf("2024-03-01"),
+          Calendar.getInstance(TimeZone.getTimeZone("GMT+9")));
       try (ResultSet row = query.executeQuery()) {
         assertThat(row.next()).isTrue();
-        assertThat(List.of(row.getString(1), row.getString(2), row.getString(3), row.getObject(4).toString()))
+        assertThat(
+                List.of(
+                    row.getString(1),
+                    row.getString(2),
+                    row.getString(3),
+                    row.getObject(4).toString()))
             .containsExactly("60", "007", "1.23456", "3 days");
       }
     }
@@ -150,7 +157,8 @@ final class PostgresIT {
   @Test
   void listsAndBytesAreReadInEachOfTheirSpellings() throws Exception {
     try (Connection connection = connect(PASSWORD, "");
-        PreparedStatement query = connection.prepareStatement("SELECT array_to_string(?, '|') || hex(?)")) {
+        PreparedStatement query =
+            connection.prepareStatement("SELECT array_to_string(?, '|') || hex(?)")) {
       List<String> typed = List.of("_text", "{ motor , a b\\,c, \" d \"}", "bytea", "ab\\\\\\001");
       for (int at = 0; at < 2; at++) {
         var value = new PGobject();

@@ -1,28 +1,29 @@
 package org.deskfarm.query;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
-import java.util.Set;
-import org.deskfarm.format.wire.PlanColumn;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import org.deskfarm.format.wire.SqlType.Kind;
-import org.deskfarm.format.wire.PlanNode.Join;
-import java.util.HashMap;
+
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanNode.Comparison;
+import org.deskfarm.format.wire.PlanNode.Join;
+import org.deskfarm.format.wire.SqlType.Kind;
+
 /**
  * Makes an equality of an inner join in which a value must lie between two of a small side's
- * columns. Each band lies in a grid whose cells are about as wide as it is, so in two cells at most.
- * A value then looks up its own cell in each grid that is in use, and needn't be sorted.
+ * columns. Each band lies in a grid whose cells are about as wide as it is, so in two cells at
+ * most. A value then looks up its own cell in each grid that is in use, and needn't be sorted.
  */
 record BandJoin(Join join, boolean bandsLeft, PlanColumn value, PlanColumn from, PlanColumn to) {
   /** With fewer, comparing every pair is as quick. */
   private static final int LEAST_BANDS = 32;
 
-  private static final Set<Kind> NUMBERS =
-      EnumSet.range(Kind.TINYINT, Kind.DECIMAL);
+  private static final Set<Kind> NUMBERS = EnumSet.range(Kind.TINYINT, Kind.DECIMAL);
   private static final Set<Kind> MOMENTS = EnumSet.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
 
   /** Of a join that has no equality. */
@@ -54,16 +55,26 @@ record BandJoin(Join join, boolean bandsLeft, PlanColumn value, PlanColumn from,
     }
     SelectText inCells = inCells(bands, widths.getLast(), cells.getLast());
     SelectText grids =
-        bands.broadcast().select("DISTINCT " + width() + " AS " + name(widths.getFirst()), bounded());
-    String cell = "*, floor(%s / %s) AS %s".formatted(place(value), name(widths.getFirst()), name(cells.getFirst()));
+        bands
+            .broadcast()
+            .select("DISTINCT " + width() + " AS " + name(widths.getFirst()), bounded());
+    String cell =
+        "*, floor(%s / %s) AS %s"
+            .formatted(place(value), name(widths.getFirst()), name(cells.getFirst()));
     List<PlanColumn> passed = JoinPrinter.passed(join, left, right);
     List<SelectText> branches =
         values.branches().stream()
-            .map(each -> SelectText.joined(List.of(each, grids), "CROSS JOIN").selectFromJoin(cell, ""))
+            .map(
+                each ->
+                    SelectText.joined(List.of(each, grids), "CROSS JOIN").selectFromJoin(cell, ""))
             .map(
                 each ->
                     JoinPrinter.print(
-                        byCell.build(), bandsLeft ? inCells : each, bandsLeft ? each : inCells, passed, List.of()))
+                        byCell.build(),
+                        bandsLeft ? inCells : each,
+                        bandsLeft ? each : inCells,
+                        passed,
+                        List.of()))
             .toList();
     return new Relation(branches, passed, values.partitioning(), null);
   }

@@ -2,8 +2,6 @@ package org.deskfarm.query;
 
 import static java.util.stream.Collectors.joining;
 
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;

@@ -1,13 +1,13 @@
 package org.deskfarm.cli.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.regex.Matcher;
-import java.io.ByteArrayOutputStream;
+
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonNull;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
+import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.BufferUnderflowException;
@@ -18,6 +18,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.sql.plan.QueryParameters;
@@ -49,7 +50,10 @@ final class PgParameters {
           1231,
           PgType.NUMERIC);
 
-  private static final Pattern ELEMENT = Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\"|(?:[^{},\\s\\\\]++|\\\\.)++(?:\\s++(?:[^{},\\s\\\\]++|\\\\.)++)*+", Pattern.DOTALL);
+  private static final Pattern ELEMENT =
+      Pattern.compile(
+          "\"((?:[^\"\\\\]++|\\\\.)*+)\"|(?:[^{},\\s\\\\]++|\\\\.)++(?:\\s++(?:[^{},\\s\\\\]++|\\\\.)++)*+",
+          Pattern.DOTALL);
   private static final Pattern ESCAPED_BYTE = Pattern.compile("\\\\(\\\\|[0-3][0-7]{2})|[^\\\\]+");
 
   /** So JDBC sends a date, with no type. DuckDB takes a zone only after a time. */
@@ -96,7 +100,8 @@ final class PgParameters {
     }
     PgType type = PgType.withOid(oid);
     String text = binary ? spelled(type, value) : spelled(type, PgMessage.decode(value));
-    return typed(type, oid == 0 ? ONLY_ZONED_DATE.matcher(text).replaceFirst("$1 00:00:00$2") : text);
+    return typed(
+        type, oid == 0 ? ONLY_ZONED_DATE.matcher(text).replaceFirst("$1 00:00:00$2") : text);
   }
 
   private static JsonElement typed(PgType type, String text) {
@@ -148,7 +153,11 @@ final class PgParameters {
   private static String spelled(PgType type, String text) {
     return switch (type) {
       case BYTEA ->
-          spelled(type, text.startsWith("\\x") ? HexFormat.of().parseHex(text, 2, text.length()) : unescaped(text));
+          spelled(
+              type,
+              text.startsWith("\\x")
+                  ? HexFormat.of().parseHex(text, 2, text.length())
+                  : unescaped(text));
       case NUMERIC -> plain(new BigDecimal(text));
       default -> text;
     };

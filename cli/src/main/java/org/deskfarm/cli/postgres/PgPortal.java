@@ -1,10 +1,10 @@
 package org.deskfarm.cli.postgres;
 
-import java.util.Set;
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.deskfarm.format.wire.SqlColumn;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +105,8 @@ final class PgPortal implements AutoCloseable {
                 at ->
                     promised.get(at) == given.get(at)
                         || (promised.get(at) == PgType.NUMERIC
-                            && Set.of(PgType.INT2, PgType.INT4, PgType.INT8).contains(given.get(at))));
+                            && Set.of(PgType.INT2, PgType.INT4, PgType.INT8)
+                                .contains(given.get(at))));
   }
 
   private static List<PgType> outline(List<SqlColumn> columns) {

@@ -1,7 +1,5 @@
 package org.deskfarm.cli.postgres;
 
-import org.deskfarm.query.SqlTypes;
-import org.deskfarm.format.wire.SqlType;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -14,6 +12,8 @@ import java.util.Map;
 import java.util.Optional;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.SqlType;
+import org.deskfarm.query.SqlTypes;
 import org.deskfarm.sql.plan.RefusedStatementException;
 import org.jspecify.annotations.Nullable;
 
@@ -222,17 +222,23 @@ final class PgSession {
       checkCancelled();
       columns = commands.columns(statement.text, standIns(statement, false));
     }
-    // The real values may give a decimal more places, and a driver would round it to those it knows.
+    // The real values may give a decimal more places, and a driver would round it to those it
+    // knows.
     SqlType anyNumber = SqlTypes.of(SqlType.Kind.HUGEINT);
     return columns.stream()
-        .map(each -> each.getType().getKind() == SqlType.Kind.DECIMAL ? each.toBuilder().setType(anyNumber).build() : each)
+        .map(
+            each ->
+                each.getType().getKind() == SqlType.Kind.DECIMAL
+                    ? each.toBuilder().setType(anyNumber).build()
+                    : each)
         .toList();
   }
 
   private static Map<String, PlanExpression> standIns(Prepared statement, boolean typed) {
     Map<String, PlanExpression> standIns = new HashMap<>();
     for (int number : numbers(statement)) {
-      standIns.put(Integer.toString(number), PgParameters.standIn(statement.types.get(number - 1), typed));
+      standIns.put(
+          Integer.toString(number), PgParameters.standIn(statement.types.get(number - 1), typed));
     }
     return standIns;
   }

@@ -29,7 +29,8 @@ final class PgText {
       Pattern.compile("(?i)'([+-]?\\d+(?:\\.\\d+)?(?:e[+-]?\\d{1,2})?)'::numeric\\b(?!\\s*[(\\[])");
 
   /** JDBC's simple mode puts a date into the statement so. */
-  private static final Pattern ZONED_DATE = Pattern.compile("\\('" + PgParameters.ZONED_DATE + "'\\)");
+  private static final Pattern ZONED_DATE =
+      Pattern.compile("\\('" + PgParameters.ZONED_DATE + "'\\)");
 
   private static final Pattern IN_ANY =
       Pattern.compile("(?i)\\b(?:ANY|ALL)\\s*\\(\\s*\\$(\\d{1,5})\\s*\\)");
@@ -97,11 +98,11 @@ final class PgText {
   /** Without what drivers add, and DuckDB would not take or would take otherwise. */
   static String forDuckDb(String statement) {
     String text = replace(statement, SCHEMA, _ -> "");
-    text = replace(text, ZONED_DATE, date -> "('%s 00:00:00%s')".formatted(date.group(1), date.group(2)));
+    text =
+        replace(
+            text, ZONED_DATE, date -> "('%s 00:00:00%s')".formatted(date.group(1), date.group(2)));
     return replace(
-        text,
-        NUMERIC,
-        number -> "(" + new BigDecimal(number.group(1)).toPlainString() + ")");
+        text, NUMERIC, number -> "(" + new BigDecimal(number.group(1)).toPlainString() + ")");
   }
 
   /** Replaces the matches that start where a word does, and so not within quotes or comments. */

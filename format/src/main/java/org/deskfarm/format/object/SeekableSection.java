@@ -46,7 +46,12 @@ public final class SeekableSection {
     SectionReader reader = frame.getValue();
     byte[] bytes = (reader == null ? tables : kept).get(frame.getKey());
     if (bytes == null) {
-      bytes = keep(frame.getKey(), new SectionReader(requireNonNull(reader)));
+      var own = new SectionReader(requireNonNull(reader));
+      if (position == frame.getKey() && own.nextLength() <= length) {
+        // No other read is likely to want any of it.
+        return own.read(into, offset);
+      }
+      bytes = keep(frame.getKey(), own);
     }
     int start = position - frame.getKey();
     int count = Math.min(length, bytes.length - start);

@@ -42,7 +42,8 @@ class CutRulesTest {
   @ValueSource(strings = {"a.k BETWEEN b.k AND b.k + 5", "b.d > a.d AND b.d < a.d + 9"})
   void aJoinWithBandsLooksItsRowsUp(String condition) {
     LocalChain chain =
-        TWINS.assertEqual("SELECT a.id, b.id FROM '/a' a JOIN '/b' b ON " + condition, Twins.Limits.ONE_TASK);
+        TWINS.assertEqual(
+            "SELECT a.id, b.id FROM '/a' a JOIN '/b' b ON " + condition, Twins.Limits.ONE_TASK);
     assertThat(chain.jobs.getLast().getMaps(0).getSelect()).containsPattern(" ON \\(\\w+ = ");
   }
 

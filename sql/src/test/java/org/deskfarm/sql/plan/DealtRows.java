@@ -50,7 +50,11 @@ final class DealtRows {
   private BlockSource read(SqlSource source, List<PackedRows> share) {
     List<BlockSource> wanted =
         source.getColumnsList().stream()
-            .map(each -> columns.contains(each) ? share.get(columns.indexOf(each)).source() : nulls(share))
+            .map(
+                each ->
+                    columns.contains(each)
+                        ? share.get(columns.indexOf(each)).source()
+                        : nulls(share))
             .toList();
     return into -> {
       boolean more = false;

@@ -29,9 +29,6 @@ final class FedColumn {
   /** DuckDB is given a text's first words whole. */
   private static final int TEXT_SLACK = 2 * Long.BYTES;
 
-  private static final byte[] NO_TEXT = {};
-  private static final int RECENT_TEXTS = 128;
-
   final TypedColumn type;
 
   /** Among the columns of the file at hand. */
@@ -227,27 +224,21 @@ final class FedColumn {
   }
 
   /** Adds a Parquet batch's strings, and checks them as {@link #addBytes} does. */
-  @SuppressWarnings("ReferenceEquality")
   void addStrings(ParquetBatch batch, int from, int count) {
     int first = values.count;
     int firstByte = values.textBytes;
-    // A dictionary gives the same array again and again, and its bytes are needed only once.
-    byte[][] recent = new byte[RECENT_TEXTS][];
-    int[] starts = new int[RECENT_TEXTS];
+    int least = Integer.MAX_VALUE;
+    int greatest = 0;
+    for (int at = from; at < from + count; at++) {
+      least = batch.length(at) == 0 ? least : Math.min(least, batch.start(at));
+      greatest = Math.max(greatest, batch.start(at) + batch.length(at));
+    }
+    least = Math.min(least, greatest);
+    int kept = keep(batch.text(), least, greatest - least);
     for (int at = 0; at < count; at++) {
-      boolean isNull = batch.isNull(from + at);
-      byte[] text = isNull ? NO_TEXT : batch.bytes(from + at);
-      values.nulls[first + at] = isNull ? 1 : 0;
-      values.low[first + at] = text.length;
-      int slot =
-          text.length == 0
-              ? 0
-              : (text[0] + 31 * text[text.length - 1] + 7 * text.length) & (RECENT_TEXTS - 1);
-      if (recent[slot] != text) {
-        recent[slot] = text;
-        starts[slot] = keep(text, 0, text.length);
-      }
-      values.high[first + at] = starts[slot];
+      values.nulls[first + at] = batch.isNull(from + at) ? 1 : 0;
+      values.low[first + at] = batch.length(from + at);
+      values.high[first + at] = (long) kept + Math.max(0, batch.start(from + at) - least);
     }
     values.count += count;
     if (!Words.areAscii(values.text, firstByte, values.textBytes)) {

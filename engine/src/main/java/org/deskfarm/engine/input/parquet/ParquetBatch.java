@@ -1,10 +1,9 @@
 package org.deskfarm.engine.input.parquet;
 
-import dev.hardwood.internal.reader.Page;
 import dev.hardwood.metadata.PhysicalType;
 import java.util.Arrays;
-import java.util.function.IntToLongFunction;
 import java.util.zip.CRC32C;
+import org.deskfarm.format.scan.Words;
 
 /** Some consecutive values of one column, which may come from several pages. */
 public final class ParquetBatch {
@@ -14,9 +13,12 @@ public final class ParquetBatch {
   private final boolean[] nulls;
 
   /** Whole numbers, 0 and 1 for booleans, and the bits of floats and doubles. */
-  private final long[] numbers;
+  final long[] numbers;
 
-  private final byte[][] strings;
+  final int[] starts;
+  final int[] lengths;
+  private byte[] text = new byte[Long.BYTES];
+  private int textBytes;
   private int size;
   private boolean hasNulls;
 
@@ -29,7 +31,8 @@ public final class ParquetBatch {
     binary = isBinary(type);
     nulls = new boolean[capacity];
     numbers = new long[binary ? 0 : capacity];
-    strings = new byte[binary ? capacity : 0][];
+    starts = new int[binary ? capacity : 0];
+    lengths = new int[starts.length];
   }
 
   static boolean isBinary(PhysicalType type) {
@@ -61,20 +64,40 @@ public final class ParquetBatch {
 
   void clear() {
     size = 0;
+    textBytes = 0;
   }
 
   boolean hasNulls() {
     return hasNulls;
   }
 
-  public byte[] bytes(int at) {
-    return strings[at];
+  /** A copy. */
+  byte[] bytes(int at) {
+    return Arrays.copyOfRange(text, starts[at], starts[at] + lengths[at]);
+  }
+
+  /** Strings may share their bytes here, or have others between them. */
+  public byte[] text() {
+    return text;
+  }
+
+  public int start(int at) {
+    return starts[at];
+  }
+
+  /** 0 for a null. */
+  public int length(int at) {
+    return lengths[at];
   }
 
   boolean isAllAscii() {
+    if (Words.areAscii(text, 0, textBytes)) {
+      return true;
+    }
+    // That has seen other bytes too.
     for (int at = 0; at < size; at++) {
-      for (int each = 0; !nulls[at] && each < strings[at].length; each++) {
-        if (strings[at][each] < 0) {
+      for (int each = starts[at]; each < starts[at] + lengths[at]; each++) {
+        if (text[each] < 0) {
           return false;
         }
       }
@@ -82,39 +105,66 @@ public final class ParquetBatch {
     return true;
   }
 
-  /** Takes as many of a page's values as fit, from a place on, and returns how many. */
-  int add(Page page, int from) {
-    int count = Math.min(nulls.length - size, page.size() - from);
-    switch (page) {
-      case Page.ByteArrayPage arrays ->
-          System.arraycopy(arrays.values(), from, strings, size, count);
-      case Page.LongPage longs -> System.arraycopy(longs.values(), from, numbers, size, count);
-      case Page.IntPage ints -> {
-        for (int each = 0; each < count; each++) {
-          numbers[size + each] = ints.get(from + each);
-        }
-      }
-      case Page.DoublePage doubles -> {
-        for (int each = 0; each < count; each++) {
-          numbers[size + each] = Double.doubleToRawLongBits(doubles.get(from + each));
-        }
-      }
-      case Page.FloatPage floats ->
-          take(count, each -> Float.floatToRawIntBits(floats.get(from + each)));
-      case Page.BooleanPage booleans -> take(count, each -> booleans.get(from + each) ? 1 : 0);
+  /** How many more values fit. */
+  int room() {
+    return nulls.length - size;
+  }
+
+  /** Gives the place of these bytes in the {@link #text}. */
+  int keep(byte[] bytes, int from, int length) {
+    int at = textBytes;
+    textBytes = Math.addExact(at, length);
+    if (text.length - Long.BYTES < textBytes) {
+      text = Arrays.copyOf(text, Math.addExact(textBytes, at / 2 + Long.BYTES));
     }
-    int[] levels = page.definitionLevels();
-    int least = 1;
-    for (int each = from; levels != null && each < from + count; each++) {
-      least = Math.min(least, levels[each]);
+    System.arraycopy(bytes, from, text, at, length);
+    return at;
+  }
+
+  /** Writes the values of a dictionary that has them at these places, after the last. */
+  void lookUp(ParquetBatch dictionary, int[] codes, int count) {
+    if (!binary) {
+      for (int each = 0; each < count; each++) {
+        numbers[size + each] = dictionary.numbers[codes[each]];
+      }
+      return;
     }
+    long total = 0;
+    for (int each = 0; each < count; each++) {
+      starts[size + each] = textBytes + dictionary.starts[codes[each]];
+      lengths[size + each] = dictionary.lengths[codes[each]];
+      total += lengths[size + each];
+    }
+    if (dictionary.textBytes <= total + (long) Long.BYTES * count) {
+      var _ = keep(dictionary.text, 0, dictionary.textBytes);
+      return;
+    }
+    for (int each = 0; each < count; each++) {
+      starts[size + each] =
+          keep(dictionary.text, dictionary.starts[codes[each]], lengths[size + each]);
+    }
+  }
+
+  /**
+   * Adds so many rows, of which those that aren't null have been written after the last.
+   *
+   * @param levels for each row, 0 if it is null. Unread if all are {@code present}
+   */
+  void add(int count, int present, int[] levels) {
     Arrays.fill(nulls, size, size + count, false);
-    for (int each = 0; levels != null && least == 0 && each < count; each++) {
-      nulls[size + each] = levels[from + each] == 0;
+    for (int at = size + count - 1, from = size + present - 1; from < at; at--) {
+      boolean isNull = levels[at - size] == 0;
+      nulls[at] = isNull;
+      if (binary) {
+        starts[at] = isNull ? 0 : starts[from];
+        lengths[at] = isNull ? 0 : lengths[from];
+      } else {
+        numbers[at] = isNull ? 0 : numbers[from];
+      }
+      from -= isNull ? 0 : 1;
     }
-    hasNulls = (size > 0 && hasNulls) || least == 0;
+    hasNulls = (size > 0 && hasNulls) || present < count;
     size += count;
-    return count;
   }
 
   /**
@@ -127,18 +177,12 @@ public final class ParquetBatch {
         passedNumbers++;
         continue;
       } else if (binary) {
-        passedStrings.update(strings[at]);
+        passedStrings.update(text, starts[at], lengths[at]);
       }
       passedNumbers =
-          Long.rotateLeft((passedNumbers ^ (binary ? strings[at].length : numbers[at])) * ODD, 29);
+          Long.rotateLeft((passedNumbers ^ (binary ? lengths[at] : numbers[at])) * ODD, 29);
     }
-    size = 0;
+    clear();
     return passedNumbers ^ passedStrings.getValue();
-  }
-
-  private void take(int count, IntToLongFunction values) {
-    for (int each = 0; each < count; each++) {
-      numbers[size + each] = values.applyAsLong(each);
-    }
   }
 }

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
+import org.xerial.snappy.Snappy;
 
 /**
  * The Parquet library's codecs, but for Hadoop's LZ4. The library takes a block of that which is as
@@ -40,6 +41,23 @@ final class ParquetCodecs extends DecompressorFactory {
   @Override
   public Decompressor getDecompressor(CompressionCodec codec) {
     return codec == CompressionCodec.LZ4 ? new HadoopLz4() : library.getDecompressor(codec);
+  }
+
+  /** Snappy is the commonest, and the library would copy a page of it twice more. */
+  @SuppressWarnings("ByteBufferBackingArray") // Its offset is heeded.
+  void decompress(CompressionCodec codec, ByteBuffer packed, byte[] into, int offset, int size)
+      throws IOException {
+    if (codec != CompressionCodec.SNAPPY) {
+      System.arraycopy(
+          getDecompressor(codec).decompress(packed.slice(), size), 0, into, offset, size);
+      return;
+    }
+    int start = packed.arrayOffset() + packed.position();
+    // It writes as many bytes as it says, whatever room there is.
+    if (Snappy.uncompressedLength(packed.array(), start, packed.remaining()) != size) {
+      throw new IOException("a page is not as long as its header says");
+    }
+    var _ = Snappy.uncompress(packed.array(), start, packed.remaining(), into, offset);
   }
 
   /** Hadoop frames its blocks, and other writers have put one bare block under the same name. */

@@ -208,7 +208,7 @@ public final class ParquetColumn implements ParquetValues {
     if (isNull(at)) {
       return text.wrap(text.bytes(), 0, 0);
     } else if (spelling == null) {
-      return text.wrap(batch.bytes(at), 0, batch.bytes(at).length);
+      return text.wrap(batch.text(), batch.start(at), batch.length(at));
     }
     try {
       return Text.of(spelling.apply(at));
@@ -255,9 +255,9 @@ public final class ParquetColumn implements ParquetValues {
 
   /** Of such a decimal. */
   public long unscaled(int at) {
-    byte[] bytes = batch.bytes(at);
-    long value = bytes[0];
-    for (int next = 1; next < bytes.length; next++) {
+    byte[] bytes = batch.text();
+    long value = bytes[batch.start(at)];
+    for (int next = batch.start(at) + 1; next < batch.start(at) + batch.length(at); next++) {
       value = (value << Byte.SIZE) | Byte.toUnsignedLong(bytes[next]);
     }
     return value;

@@ -2,8 +2,6 @@ package org.deskfarm.engine.input.parquet;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hardwood.internal.reader.Dictionary;
-import dev.hardwood.internal.reader.Page;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
@@ -21,8 +19,8 @@ final class ParquetDecoder {
   private final Iterator<RowGroup> groups;
   private final ParquetBudget budget;
   private @Nullable ParquetPages pages;
-  private @Nullable Dictionary dictionary;
-  private @Nullable Page page;
+  private @Nullable ParquetBatch dictionary;
+  private @Nullable PageValues page;
   private int unread;
   private long keptBytes;
 
@@ -40,7 +38,8 @@ final class ParquetDecoder {
       if (page == null) {
         page = decode(requireNonNull(pages));
       }
-      unread -= batch.add(page, page.size() - unread);
+      PageValues open = page;
+      unread -= file.call(() -> open.addTo(batch, Math.min(unread, batch.room())));
     }
     if (keptBytes == 0) {
       release();
@@ -51,6 +50,9 @@ final class ParquetDecoder {
   void release() {
     dropPage();
     dictionary = null;
+    if (pages != null) {
+      pages.release();
+    }
   }
 
   private void dropPage() {
@@ -73,8 +75,9 @@ final class ParquetDecoder {
     return true;
   }
 
-  private Page decode(ParquetPages at) {
-    String obstacle = file.call(at::obstacle);
+  /** Gives it at its first unread value. */
+  private PageValues decode(ParquetPages at) {
+    String obstacle = at.obstacle();
     if (obstacle != null) {
       throw file.refusal(column, obstacle + "; save the file again with pyarrow or DuckDB");
     }
@@ -94,6 +97,11 @@ final class ParquetDecoder {
         budget.keeps(bytes, (long) at.values() + (dictionary == null ? 0 : dictionary.size()))
             ? bytes
             : 0;
-    return file.call(() -> at.decode(dictionary));
+    return file.call(
+        () -> {
+          PageValues values = at.decode(dictionary);
+          values.skip(at.values() - unread);
+          return values;
+        });
   }
 }

@@ -7,28 +7,27 @@ import dev.hardwood.InputFile;
 import dev.hardwood.internal.metadata.DataPageHeader;
 import dev.hardwood.internal.metadata.DataPageHeaderV2;
 import dev.hardwood.internal.metadata.PageHeader;
-import dev.hardwood.internal.reader.Dictionary;
-import dev.hardwood.internal.reader.DictionaryParser;
 import dev.hardwood.internal.reader.HardwoodContextImpl;
-import dev.hardwood.internal.reader.Page;
 import dev.hardwood.internal.reader.PageDecoder;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
+import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.Encoding;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.zip.CRC32;
+import org.deskfarm.format.scan.Words;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Goes through the pages of one column of one row group. The library decodes each, but for those
- * that it would misread, or spin on.
+ * Goes through the pages of one column of one row group. The library decodes only those that are no
+ * {@link PlainPage}.
  */
 final class ParquetPages {
   private static final int USUAL_HEADER_BYTES = 256;
@@ -56,7 +55,7 @@ final class ParquetPages {
   private @Nullable Located dictionary;
   private @Nullable Located current;
   private long valuesLeft;
-  private boolean indexesSeen;
+  private byte[] content = {};
 
   /** Reads that part of the column at once, since a read may decode a whole stored chunk. */
   ParquetPages(
@@ -108,15 +107,10 @@ final class ParquetPages {
   boolean verify() throws IOException {
     for (long position = windowStart; valuesLeft > 0; position = current.end()) {
       current = locate(position);
-      Integer stated = current.header.crc();
-      if (stated == null) {
+      if (current.header.crc() == null) {
         return false;
       }
-      var checksum = new CRC32();
-      checksum.update(read(current.body, current.header.compressedPageSize()));
-      if ((int) checksum.getValue() != stated) {
-        throw new IOException("a page fails its checksum");
-      }
+      requireChecksum(current.header, read(current.body, current.header.compressedPageSize()));
       valuesLeft -= values();
     }
     return true;
@@ -129,9 +123,12 @@ final class ParquetPages {
   }
 
   boolean usesDictionary() {
+    return encoding() == Encoding.PLAIN_DICTIONARY || encoding() == Encoding.RLE_DICTIONARY;
+  }
+
+  private Encoding encoding() {
     DataPageHeader first = header().dataPageHeader();
-    Encoding encoding = first != null ? first.encoding() : header().dataPageHeaderV2().encoding();
-    return encoding == Encoding.PLAIN_DICTIONARY || encoding == Encoding.RLE_DICTIONARY;
+    return first != null ? first.encoding() : header().dataPageHeaderV2().encoding();
   }
 
   /** About what the page takes once it is decoded, with the dictionary. */
@@ -156,31 +153,90 @@ final class ParquetPages {
   }
 
   /** What the page has that can't be read, if anything. */
-  @Nullable String obstacle() throws IOException {
+  @Nullable String obstacle() {
     DataPageHeader first = header().dataPageHeader();
-    if (first != null && optional && first.definitionLevelEncoding() != Encoding.RLE) {
-      return "marks its nulls in the old BIT_PACKED encoding";
-    } else if (!indexesSeen && usesDictionary()) {
-      indexesSeen = true;
-      if (indexBits(header()) >= Integer.SIZE) {
-        return "numbers its categories in 32 bits, as fastparquet does from 32,767 on";
-      }
-    }
-    return null;
+    return first != null && optional && first.definitionLevelEncoding() != Encoding.RLE
+        ? "marks its nulls in the old BIT_PACKED encoding"
+        : null;
   }
 
-  Dictionary decodeDictionary() throws IOException {
+  ParquetBatch decodeDictionary() throws IOException {
     if (dictionary == null) {
       throw new IOException("a column lacks its dictionary");
     }
-    return DictionaryParser.parse(
-        read(dictionary.start, dictionary.length()), column, chunk, context);
+    int values = dictionary.header.dictionaryPageHeader().numValues();
+    int size = dictionary.header.uncompressedPageSize();
+    if (values < 0 || values > size) {
+      throw new IOException("a dictionary has more values than bytes");
+    }
+    var entries = new ParquetBatch(column.type(), values);
+    var _ =
+        new PlainPage(column, content(dictionary, new byte[0]), 0, size, null, null)
+            .addTo(entries, values);
+    return entries;
   }
 
-  Page decode(@Nullable Dictionary decoded) throws IOException {
+  /** It holds until the next call. */
+  PageValues decode(@Nullable ParquetBatch entries) throws IOException {
     Located page = requireNonNull(current);
-    return new PageDecoder(chunk, column, context.decompressorFactory())
-        .decodePage(read(page.start, page.length()), decoded);
+    if (column.type() == PhysicalType.BOOLEAN
+        || !(usesDictionary() || encoding() == Encoding.PLAIN)) {
+      return new LibraryPage(
+          new PageDecoder(chunk, column, context.decompressorFactory())
+              .decodePage(read(page.start, page.length()), null));
+    }
+    content = content(page, content);
+    int size = page.header.uncompressedPageSize();
+    DataPageHeaderV2 second = page.header.dataPageHeaderV2();
+    int from = second != null ? second.repetitionLevelsByteLength() : optional ? Integer.BYTES : 0;
+    int to =
+        second != null ? levelBytes(page.header) : optional ? from + (int) Words.at(content, 0) : 0;
+    if (from < 0 || to < from || to > size) {
+      throw new IOException("a page's nulls run past its end");
+    }
+    // The second version may leave them out if there is no null.
+    boolean marksNulls = optional && (to > from || second == null);
+    return new PlainPage(
+        column,
+        content,
+        to,
+        size,
+        marksNulls ? new HybridRuns(content, from, to, 1) : null,
+        usesDictionary() ? entries : null);
+  }
+
+  void release() {
+    content = new byte[0];
+  }
+
+  /** A page's bytes with a word to spare, checked and decompressed, in this array if they fit. */
+  private byte[] content(Located page, byte[] spare) throws IOException {
+    ByteBuffer stored = read(page.body, page.header.compressedPageSize());
+    requireChecksum(page.header, stored.duplicate());
+    int size = page.header.uncompressedPageSize();
+    int levels = levelBytes(page.header);
+    boolean packed =
+        size > levels
+            && isCompressed(page.header)
+            && chunk.codec() != CompressionCodec.UNCOMPRESSED;
+    int room = Math.addExact(size, Long.BYTES);
+    byte[] bytes = spare.length < room ? new byte[room] : spare;
+    stored.get(bytes, 0, packed ? levels : size);
+    if (packed) {
+      ((ParquetCodecs) context.decompressorFactory())
+          .decompress(chunk.codec(), stored, bytes, levels, size - levels);
+    }
+    return bytes;
+  }
+
+  private static void requireChecksum(PageHeader page, ByteBuffer stored) throws IOException {
+    if (page.crc() != null) {
+      var checksum = new CRC32();
+      checksum.update(stored);
+      if ((int) checksum.getValue() != page.crc()) {
+        throw new IOException("a page fails its checksum");
+      }
+    }
   }
 
   private PageHeader header() {
@@ -212,29 +268,6 @@ final class ParquetPages {
         }
       }
     }
-  }
-
-  private int indexBits(PageHeader page) throws IOException {
-    ByteBuffer values = packedPart(page);
-    int size = page.uncompressedPageSize() - levelBytes(page);
-    if (size == 0) {
-      return 0;
-    } else if (isCompressed(page)) {
-      var decompressor = context.decompressorFactory().getDecompressor(chunk.codec());
-      values = ByteBuffer.wrap(decompressor.decompress(values, size), 0, size);
-    }
-    if (optional && page.dataPageHeader() != null) {
-      int levels = values.order(ByteOrder.LITTLE_ENDIAN).getInt();
-      values.position(values.position() + levels);
-    }
-    return values.hasRemaining() ? values.get() & 0xff : 0;
-  }
-
-  /** The part of a page that its codec covers. */
-  private ByteBuffer packedPart(PageHeader page) throws IOException {
-    return read(
-        requireNonNull(current).body + levelBytes(page),
-        page.compressedPageSize() - levelBytes(page));
   }
 
   private static int levelBytes(PageHeader page) {

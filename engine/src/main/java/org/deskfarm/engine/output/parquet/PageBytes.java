@@ -72,7 +72,7 @@ final class PageBytes {
       addVarint((long) count << 1);
       add(values[0], Math.ceilDiv(bits, Byte.SIZE));
     } else if (count > 0) {
-      addVarint((long) Math.ceilDiv(count, Byte.SIZE) << 1 | 1);
+      addVarint(((long) Math.ceilDiv(count, Byte.SIZE) << 1) | 1);
       addPacked(values, count, bits);
     }
   }

@@ -80,20 +80,20 @@ final class ThriftStruct {
 
   /** No two neighbours that are written here are over 15 apart, so the short form does. */
   private void start(int field, int type) {
-    out.add((long) (field - lastField) << 4 | type, 1);
+    out.add(((long) (field - lastField) << 4) | type, 1);
     lastField = field;
   }
 
   private void startList(int field, int type, int size) {
     start(field, LIST);
-    out.add((long) Math.min(size, LONG_LIST) << 4 | type, 1);
+    out.add(((long) Math.min(size, LONG_LIST) << 4) | type, 1);
     if (size >= LONG_LIST) {
       out.addVarint(size);
     }
   }
 
   private void addSigned(long value) {
-    out.addVarint(value << 1 ^ value >> 63);
+    out.addVarint((value << 1) ^ (value >> 63));
   }
 
   private void addSized(byte[] value) {

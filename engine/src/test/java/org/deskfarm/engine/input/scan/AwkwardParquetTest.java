@@ -133,8 +133,8 @@ class AwkwardParquetTest {
   }
 
   @Test
-  void categoriesThatAreNumberedIn32BitsAreTold() throws IOException {
-    assertReadOrRefused(() -> texts(file("many-categories"), "policy"), "[5]", "in.parquet");
+  void categoriesThatAreNumberedIn32BitsAreRead() throws IOException {
+    assertThat(texts(file("many-categories"), "policy")).containsExactly("5");
   }
 
   @Test
