@@ -1,10 +1,11 @@
 # shellcheck shell=bash disable=SC2034 # The launchers read compiler_options.
 # Sourced by both launchers. journal/compilers.md has the measurements.
 
-# Takes the command line, and sets compiler_options. Only a command that works through much data
-# itself repays the time of the JVM's optimising compiler.
+# Takes the command line, and sets compiler_options and may_lead. Only a command that works through
+# much data itself repays the time of the JVM's optimising compiler.
 choose_compiler() {
   compiler_options=(-XX:TieredStopAtLevel=4)
+  may_lead=false
   [[ " $* " == *" --local "* ]] && return
   while [[ ${1:-} == --* ]]; do
     if [[ $1 == *=* || $# == 1 ]]; then shift; else shift 2; fi
@@ -12,6 +13,7 @@ choose_compiler() {
   case ${1:-} in
     peer)
       if [[ ${2:-} == run ]] && grep -qsx 'compilers *= *both[[:space:]]*' "${4:-/var/lib/deskfarm}/peer.properties"; then
+        may_lead=true
         # A new leader then has its code in half the time, and as fast. See journal/leaders-compiler.md.
         compiler_options+=(-XX:InlineSmallCode=500 -XX:FreqInlineSize=150)
       else

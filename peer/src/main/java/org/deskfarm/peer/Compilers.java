@@ -23,7 +23,7 @@ public final class Compilers {
 
   /** For the JVM of the peer in this folder. */
   public static List<String> options(Path folder) throws IOException {
-    return both(Settings.read(folder.resolve(PeerConfig.FILE)))
+    return both(folder)
         ? List.of("-XX:TieredStopAtLevel=4", "-XX:InlineSmallCode=500", "-XX:FreqInlineSize=150")
         : List.of("-XX:TieredStopAtLevel=1");
   }
@@ -38,7 +38,8 @@ public final class Compilers {
   }
 
   /** A PC that joined under an earlier release has no such setting. */
-  private static boolean both(Settings settings) throws IOException {
+  public static boolean both(Path folder) throws IOException {
+    Settings settings = Settings.read(folder.resolve(PeerConfig.FILE));
     return settings.has(SETTING)
         ? settings.string(SETTING).equals(BOTH)
         : settings.flag("may_hold_seat") && draws(settings.string("name"));

@@ -27,6 +27,9 @@ public final class Shift {
   /** Set by the launcher to a start-up cache of a peer's classes. */
   private static final String CACHE_PROPERTY = "deskfarm.peer.aot";
 
+  /** Only this one has the leader's classes. */
+  private static final String WHOLE_CACHE_PROPERTY = "deskfarm.aot";
+
   private Shift() {}
 
   /** Takes the peer's folder, its slots at most, and its memory allowance. */
@@ -58,7 +61,8 @@ public final class Shift {
     command.addAll(Compilers.options(folder));
     String cache = System.getProperty(CACHE_PROPERTY);
     if (cache != null) {
-      command.add("-XX:AOTCache=" + cache);
+      String fitting = Compilers.both(folder) ? System.getProperty(WHOLE_CACHE_PROPERTY, cache) : cache;
+      command.add("-XX:AOTCache=" + fitting);
     }
     // Libraries unpack their native code there. Windows can't delete it while it is loaded, and in
     // a shared folder a job could swap it.
