@@ -277,7 +277,7 @@ public final class SessionClient implements Network.Receiver {
     long beat = Math.max(usual, beatSpacingMillis);
     if (link == null) {
       open();
-    } else if (now - heardAt > patienceMillis(beat)) {
+    } else if (now - heardAt > patienceMillis(beat) + directory.heirs.deferenceMillis()) {
       heardAt = now;
       overdue = true;
       log.debug("The leader is overdue");

@@ -143,7 +143,9 @@ final class Arrivals {
    */
   boolean rushing(int present) {
     long now = loop.now();
+    // The last that is awaited is nearly always the last leader.
     return crowdArriving(present)
+        && (expected == 0 || awaited.size() > 1)
         && (now - Math.max(steppedAt, openedAt) < THINNING_MILLIS
             || (2 * came < expected && now - openedAt < SETTLING_MILLIS));
   }

@@ -172,7 +172,8 @@ public final class Directory implements Network.Receiver {
         || checking
         || askedAt - heardAt
             < Math.max(Timing.busyBeatMillis(size()), Timing.leaderBeatMillis(size()))
-                + LATE_MILLIS) {
+                + LATE_MILLIS
+                + heirs.deferenceMillis()) {
       return;
     }
     checking = true;

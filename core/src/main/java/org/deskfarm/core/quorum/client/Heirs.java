@@ -23,6 +23,9 @@ public final class Heirs {
   /** Less than an unused connection is kept. */
   private static final long RENEWAL_MILLIS = 300_000;
 
+  /** A cold successor on a busy PC took 3.5 s to answer 1,000 greetings. */
+  private static final long DEFERENCE_MILLIS = 4_000;
+
   private final Loop loop;
   private final Directory directory;
   private final Map<String, Link> called = new HashMap<>();
@@ -76,6 +79,14 @@ public final class Heirs {
       }
       heirs.forEach(heir -> called.computeIfAbsent(heir.getName(), _ -> directory.subscribe(heir)));
     }
+  }
+
+  /**
+   * How much longer this peer bears the leader's silence. An heir would tell of a new one, and the
+   * whole office's questions would only slow a busy one down.
+   */
+  public long deferenceMillis() {
+    return any() ? DEFERENCE_MILLIS : 0;
   }
 
   /** Whether some seat will tell this peer of the next leader, unasked. */

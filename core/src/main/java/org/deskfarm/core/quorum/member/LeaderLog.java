@@ -117,7 +117,8 @@ final class LeaderLog implements Replica.Log {
     if (switching) {
       return;
     }
-    if (unproposed.isEmpty() && barrier.busy()) {
+    // An idle log doesn't wait for the loop's backlog, which is seconds long in a new leader.
+    if (unproposed.isEmpty() && (barrier.busy() || unapplied.isEmpty())) {
       loop.executeFirst(this::propose);
     } else if (unproposed.isEmpty()) {
       loop.execute(this::propose);
