@@ -201,7 +201,6 @@ final class Dealer {
     if (queuing != null) {
       hungry.remove(queuing);
       hungry.forEach(run -> overtake(workers, run, queuing, hungry.size()));
-      workers.removeIf(worker -> worker.heldByOtherJobs(queuing.job.id(), now));
       workers.forEach(worker -> dealAhead(worker, queuing, mayLease(queuing, shared), now));
     }
   }
@@ -256,6 +255,9 @@ final class Dealer {
 
   /** Queues a reduce for each slot, or tops the peer's lease up. */
   private void dealAhead(WorkerState worker, JobExecution run, boolean mayLease, long now) {
+    if (worker.heldByOtherJobs(run.job.id(), now)) {
+      return;
+    }
     List<JobExecution> alone = new ArrayList<>(List.of(run));
     fill(
         List.of(worker),

@@ -20,13 +20,14 @@ import org.jspecify.annotations.Nullable;
  * split, {@link Winners} admits one. See journal/leases.md.
  */
 final class MapLeases {
-  /** Over twice what a change of leader takes. */
-  private static final long LEASE_MILLIS = 5_000;
+  /** Longer than it takes to miss a frozen leader, and for a cold successor to deal. */
+  private static final long LEASE_MILLIS = 10_000;
 
   /**
-   * A peer takes at most this part of its share of the pending maps, so that all run out together.
+   * A peer holds at most this many times its share of the pending maps, so that all run out
+   * together.
    */
-  private static final double PART_OF_SHARE = 0.5;
+  private static final double TIMES_ITS_SHARE = 4;
 
   /** Bounds the length of a lease of tiny maps. */
   private static final long LEAST_MAP_MILLIS = 40;
@@ -148,7 +149,7 @@ final class MapLeases {
   boolean wantsMore(WorkerState worker, double pendingWeight) {
     return measured(worker)
         && millisInHand(worker, leaseOf(worker))
-            < Math.min(LEASE_MILLIS, PART_OF_SHARE * usualPace.millis(pendingWeight));
+            < Math.min(LEASE_MILLIS, TIMES_ITS_SHARE * usualPace.millis(pendingWeight));
   }
 
   /** The maps that would begin only when other peers have run out, or far later than was meant. */
