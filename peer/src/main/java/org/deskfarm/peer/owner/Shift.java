@@ -61,7 +61,8 @@ public final class Shift {
     command.addAll(Compilers.options(folder));
     String cache = System.getProperty(CACHE_PROPERTY);
     if (cache != null) {
-      String fitting = Compilers.both(folder) ? System.getProperty(WHOLE_CACHE_PROPERTY, cache) : cache;
+      String fitting =
+          Compilers.both(folder) ? System.getProperty(WHOLE_CACHE_PROPERTY, cache) : cache;
       command.add("-XX:AOTCache=" + fitting);
     }
     // Libraries unpack their native code there. Windows can't delete it while it is loaded, and in

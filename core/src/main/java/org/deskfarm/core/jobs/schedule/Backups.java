@@ -63,7 +63,8 @@ final class Backups {
       Collection<Attempt> attempts,
       List<TaskName> lost,
       Predicate<Attempt> excused,
-      Predicate<TaskName> doubled) {
+      Predicate<TaskName> doubled,
+      boolean cloned) {
     stragglers.clear();
     Predicate<Attempt> needed = each -> each.replaces == 0 || lost.contains(each.task);
     findUnbacked(attempts, doubled);
@@ -89,6 +90,7 @@ final class Backups {
             excused,
             peers,
             context.store.departureRate(),
+            cloned,
             context.now()));
     lateLargeMaps = stragglers.stream().filter(each -> each.divisible).toList();
     stragglers.removeIf(each -> each.divisible);

@@ -613,7 +613,7 @@ final class Planner {
             paces::slowness,
             paces::knows));
     claims.review(attempts, lost);
-    backups.review(attempts, lost, excused, claims::doubled);
+    backups.review(attempts, lost, excused, claims::doubled, small.crowded());
     costs.offer(
         Stream.concat(claims.reruns.stream(), backups.wanted()).toList(),
         Stream.concat(claims.reruns.stream(), claims.retries.stream()).toList());

@@ -73,6 +73,7 @@ final class Speculator {
    * @param eligible the attempts that may have one
    * @param excused those that wait for input which no other attempt could get either
    * @param departureRate the part of the peers that go in a second
+   * @param cloned whether each of a job's last attempts has a backup from its start
    */
   List<Attempt> review(
       Collection<Attempt> all,
@@ -81,6 +82,7 @@ final class Speculator {
       Predicate<Attempt> excused,
       int peers,
       double departureRate,
+      boolean cloned,
       long now) {
     boolean ending = (all.size() - backups) * PEERS_PER_LAST_ATTEMPT <= peers;
     boolean alone = all.stream().map(each -> each.worker).distinct().limit(2).count() == 1;
@@ -100,7 +102,7 @@ final class Speculator {
       boolean hedged = ending && !attempt.divisible;
       if (attempt.replaces != 0
           || (hedged && exposedMillis(attempt, now) / 1_000 * departureRate > TOLERATED_RISK)
-          || (hedged && attempt.worker.session.late(now))) {
+          || (hedged && (cloned || attempt.worker.session.late(now)))) {
         gain = Math.max(gain, (double) (1 + now - attempt.startedAt));
       }
       if (gain > 0) {
