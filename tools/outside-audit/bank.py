@@ -30,7 +30,8 @@ def run(office: Office, draw: random.Random, play: Callable[[Weather], None]) ->
     bank = Bank(office, draw)
     ledger, readers = bank.ledger, bank.readers
     roles: list[Role] = [
-        bank.transfer, partial(ledger.transfer, user=ledger.clerk), any_of(ledger.load, ledger.compact),
+        bank.transfer, partial(ledger.transfer, user=ledger.clerk),
+        any_of(ledger.load, ledger.load, ledger.compact, ledger.erase),
         any_of(readers.query, readers.query, readers.script, readers.fetch, readers.snapshot, readers.turn_rights),
         readers.driver, any_of(readers.driver, readers.bucket), bank.simulations.run]
     with readers.gateway:
@@ -44,10 +45,15 @@ def run_lies(office: Office, draw: random.Random) -> None:
     def twice(bank: Bank) -> None:
         for _ in range(8):
             bank.transfer(draw)
+
+    def erase(bank: Bank) -> None:
+        bank.ledger.load(draw)
+        bank.ledger.erase(draw)
     lies: list[tuple[Lie, Callable[[Bank], object], str]] = [
         (left_undone("sql MERGE"), lambda bank: bank.transfer(draw), "every acknowledged change"),
         (reworded("sql", "^--token$", "--name"), twice, "each once"),
         (reworded("sql", r"t\.amount \+", "1 +"), lambda bank: bank.transfer(draw), "whole changes"),
+        (left_undone("table erase"), erase, "no erased row"),
         (doctored_output("sql FROM", lambda old: old + b"1,0\n"), lambda _: None, "each once")]
     for lie, deed, verdict in lies:
         told: list[Lie] = [truth]

@@ -17,6 +17,7 @@ class Entry:
     start: float
     end: float = float("inf")
     amounts: dict[int, int] = field(default_factory=dict)
+    erasure: "Entry | None" = None
 
 
 class Ledger:
@@ -33,7 +34,8 @@ class Ledger:
 
     def enter(self, draw: random.Random, user: Client, entry: Entry, *words: object) -> None:
         """Now and then the command is killed, or is repeated after it has succeeded."""
-        self.entries.append(entry)
+        if entry.rows:
+            self.entries.append(entry)
         if draw.random() < 0.2:
             user.interrupt(draw.uniform(0.3, 5), *words)
         entry.end = user.insist(*words).end
@@ -57,10 +59,22 @@ class Ledger:
                                               for place, row in enumerate(rows)})
         self.enter(draw, self.owner, entry, "sync", self.source, self.path, "--settle", "0s", "--keep-both")
 
+    def erase(self, draw: random.Random) -> None:
+        """The rows of one load."""
+        if loads := [each for each in self.entries if not each.amounts and each.end < self.client.now()]:
+            load, name = draw.choice(loads), f"keys-{next(self.numbers)}.csv"
+            keys = write(self.source.with_suffix(".keys"), {name: "\n".join(["id", *map(str, load.rows), ""]).encode()})
+            self.owner.insist("put", keys / name, f"{self.path}-{name}", "--replace")
+            erasure = Entry(set(), self.client.now())
+            load.erasure = load.erasure or erasure
+            self.enter(draw, self.owner, erasure, "table", "erase", self.path, "--keys", f"{self.path}-{name}")
+
     def compact(self, draw: random.Random) -> None:
         self.owner.insist("table", "compact", self.path, "--share", draw.choice(["10%", "40%", "100%"]))
 
-    def judge(self, reader: str, text: bytes, moment: Answer) -> None:
+    def judge(self, reader: str, text: bytes, moment: Answer, read: Answer | None = None) -> None:
+        """A snapshot is `read` after its moment, and an erasure in between changes it."""
+        read = read or moment
         rows = sorted((int(row[0]), int(row[1])) for row in csv.reader(text.decode().splitlines()) if row[0] != "id")
         ids, entries = {row[0] for row in rows}, list(self.entries)
         seen = [each for each in entries if each.rows & ids and each.start <= moment.end]
@@ -69,12 +83,16 @@ class Ledger:
             wanted[account] += amount
         self.client.check(f"table: {reader} sees whole changes, each once", rows == sorted(wanted.items()),
                           (moment.start, len(rows), len(wanted), sorted(set(rows) ^ set(wanted.items()))[:8]))
-        missed = [each for each in entries if each.end < moment.start and each not in seen]
+        missed = [each for each in entries if each.end < moment.start and each not in seen
+                  and not (each.erasure and each.erasure.start <= read.end)]
         self.client.check(f"table: {reader} sees every acknowledged change", not missed, (moment.start, missed))
+        self.client.check(f"table: {reader} sees no erased row",
+                          not any(each.erasure and each.erasure.end < read.start for each in seen), read.start)
         self.readings.append((moment, ids - set(range(ACCOUNTS))))
 
     def judge_order(self) -> None:
-        crossed = [(one.start, other.start) for (one, first), (other, second)
-                   in itertools.permutations(self.readings, 2)
+        erased = {row for each in self.entries if each.erasure for row in each.rows}
+        readings = [(moment, ids - erased) for moment, ids in self.readings]
+        crossed = [(one.start, other.start) for (one, first), (other, second) in itertools.permutations(readings, 2)
                    if not first <= second and (one.end < other.start or not second <= first)]
         self.client.check("table: all readers see the changes in one order", not crossed, crossed[:5])

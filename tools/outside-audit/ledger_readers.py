@@ -3,7 +3,7 @@ import itertools
 import random
 import subprocess
 
-from client import UNKNOWN, Answer, Client
+from client import UNKNOWN, Answer, Client, wait_until
 from gateway import Gateway, Refusal
 from ledger import Ledger
 from timeline import Timeline
@@ -45,7 +45,7 @@ class Readers:
 
     def read_snapshot(self, name: str) -> None:
         answer = self.ledger.owner.insist("sql", f"FROM '{self.ledger.path}@{name}'")
-        self.ledger.judge("a snapshot", answer.out, self.snapshots[name])
+        self.ledger.judge("a snapshot", answer.out, self.snapshots[name], answer)
 
     def turn_rights(self, draw: random.Random) -> None:
         shared = draw.random() < 0.7
@@ -86,11 +86,14 @@ class Readers:
         self.ledger.judge(reader, text, moment)
 
     def finish(self, draw: random.Random) -> None:
-        """The newest snapshot is then restored, which must bring back just its rows."""
+        """Some snapshot is then restored, which must bring back just its rows."""
         self.ledger.judge("a small query", (last := self.client.must("sql", f"FROM '{self.ledger.path}'")).out, last)
         self.snapshot(draw)
         name = draw.choice(sorted(self.snapshots))
         self.ledger.owner.must("snapshot", "restore", self.ledger.path, name)
-        self.ledger.judge("a restored table", self.client.must("sql", f"FROM '{self.ledger.path}'").out,
-                          self.snapshots[name])
+        restored = self.client.must("sql", f"FROM '{self.ledger.path}'")
+        self.ledger.judge("a restored table", restored.out, self.snapshots[name], restored)
         self.ledger.judge_order()
+        self.client.call("rm", "-r", "--purge", f"{self.top}/copies")
+        self.client.check("table: in the end nothing remains of erased rows", wait_until(
+            120, lambda: not self.client.call("table", "erasures", self.ledger.path).status), "not after 120 s")
