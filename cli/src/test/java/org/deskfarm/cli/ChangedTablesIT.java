@@ -53,6 +53,14 @@ final class ChangedTablesIT extends WithTwins {
   }
 
   @Test
+  void valuesInBracketsAreCastOneByOneToo() throws Exception {
+    both("CREATE TABLE '/cells' (code VARCHAR)");
+    both("INSERT INTO '/cells' (VALUES (1), (2.50))");
+    both("INSERT INTO '/cells' (VALUES ('a'), ('b')) ORDER BY 1 LIMIT 1");
+    twins.assertSameRows("/cells", List.of());
+  }
+
+  @Test
   void onlyARowThatReachesAMergesErrorRaisesIt() throws Exception {
     both("CREATE TABLE '/guarded' AS SELECT i AS id, 0 AS n FROM range(10) t(i)");
     String merge = "MERGE INTO '/guarded' t USING range(%s) s(id) ON t.id = s.id WHEN %s";

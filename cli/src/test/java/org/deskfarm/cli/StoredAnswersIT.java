@@ -94,6 +94,16 @@ final class StoredAnswersIT {
   }
 
   @Test
+  void noPartitionIsHiddenOrGivenAnotherValueByItsPath() {
+    String rows = "SELECT 'paid.partial' AS state, 1 AS n";
+    twins.sql(rows, "--output=/states", "--format=parquet", "--partition-by=state");
+    assertThat(twins.sql("FROM '/states'")).isEqualTo("n,state\n1,paid.partial\n");
+    assertThat(
+            twins.run(List.of("sql", rows, "--output=/state=open", "--format=parquet", "--partition-by=state")).err())
+        .contains("gives a value already");
+  }
+
+  @Test
   void detachedQueriesWaitOnTheClusterThroughAKilledLeader() throws Exception {
     for (int year = 2022; year < 2025; year++) {
       Path file = Files.createDirectories(folder.resolve("rates")).resolve(year + ".csv");

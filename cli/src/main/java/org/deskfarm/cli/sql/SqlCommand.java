@@ -1,5 +1,6 @@
 package org.deskfarm.cli.sql;
 
+import org.deskfarm.format.schema.FolderValue;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -149,6 +150,10 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
     require(format != Format.PARQUET || !output.isEmpty(), "--format parquet needs --output");
     require(
         partitionBy.isEmpty() || format == Format.PARQUET, "--partition-by needs --format parquet");
+    List<FolderValue> above = FolderValue.of(output + "/", List.of());
+    require(
+        partitionBy.stream().allMatch(name -> FolderValue.named(name.strip(), above).isEmpty()),
+        "--partition-by names a column that a folder of --output gives a value already");
 
     options.checkReport(this, waiting);
     // Loading DuckDB takes as long as connecting does.

@@ -72,8 +72,8 @@ public record FolderValue(String name, @Nullable String text, boolean escaped) {
 
   /** The folder's name for a value, or for NULL. All the readers above take it back as it was. */
   public static String folderFor(String column, @Nullable String text) {
-    // A name that starts with one of these is hidden.
-    String name = encoded(column, column.startsWith("_") || column.startsWith("."));
+    // A name is hidden if it starts with _ or a dot, or has an ending such as .partial.
+    String name = encoded(column, column.startsWith("_"));
     return name + "=" + (text == null ? HIVE_NULL : encoded(text, isNull(text)));
   }
 
@@ -136,7 +136,7 @@ public record FolderValue(String name, @Nullable String text, boolean escaped) {
   private static String encoded(String text, boolean withFirst) {
     var encoded = new StringBuilder();
     for (byte each : text.getBytes(UTF_8)) {
-      boolean plain = each > 0 && (Character.isLetterOrDigit(each) || "-_.".indexOf(each) >= 0);
+      boolean plain = each > 0 && (Character.isLetterOrDigit(each) || "-_".indexOf(each) >= 0);
       encoded.append(
           plain && !(withFirst && encoded.isEmpty())
               ? Character.toString(each)

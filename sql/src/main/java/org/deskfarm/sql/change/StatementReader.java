@@ -176,10 +176,13 @@ public final class StatementReader {
     }
     int start = words.position();
     List<List<String>> values = new ArrayList<>();
-    if (words.take("values")) {
+    boolean bracketed = words.at("(");
+    Clause rows = bracketed ? words.peekInside() : words;
+    if (rows.take("values")) {
       do {
-        values.add(words.inside().items().stream().map(Clause::value).toList());
-      } while (words.take(",") && words.at("("));
+        values.add(rows.inside().items().stream().map(Clause::value).toList());
+      } while (rows.take(",") && rows.at("("));
+      var _ = bracketed && rows.isEmpty() && words.take("(");
     }
     if (!words.isEmpty()) {
       values.clear();
