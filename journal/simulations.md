@@ -64,10 +64,11 @@ Code from `exec` or `python -c` was not looked at at all, since it has no file, 
 | Import what the function names, and what its first forks went on to import | Import whatever version is there | An interpreter serves one job. [One that served many](bugs/map_runs_old_version_of_package.md) ran an old package |
 | | Follow an item's `sys.path` or variables | Code that names those gets no imports ahead. A module that a fork found elsewhere is left out |
 | | Seed a package's own generators from the system | They are found after each import, by the entropy that they drew, and reseeded in each fork. Those that were given a seed keep it |
+| | Seed the generators in a package's native code | Those can't be found, so only listed packages are imported ahead at first. Others follow once a fork has loaded them with no extension module. Without this, [DuckDB's `random()` repeated again](bugs/map_tasks_repeat_random_draws.md): 3 numbers in 24 |
 | Unpickle the function | Have polars' threads | A function that holds a polars frame is unpickled in each fork |
 | Compile the signatures that numba compiled in a fork | Take the globals as the item left them | Not done for a function that reads a global which any code assigns |
 
-Left as limits: a value that a package computes at import, and a global array that an item changes in place before numba first compiles.
+Left as limits: a generator in a library that `ctypes` loads, a value that a package computes at import, and a global array that an item changes in place before numba first compiles.
 
 **What went wrong.** Unpickling a generator seeds it from the system and then sets its state, so the first version reseeded the user's own generators. An existing test of shared generators caught it.
 

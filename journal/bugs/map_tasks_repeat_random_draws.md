@@ -8,4 +8,6 @@
 
 **Test.** `FreshTasksIT.eachTaskImportsAPackageForItself`.
 
+**It came back** when 0.6.0 imported ahead again and reseeded Python's generators, which was all that test had. `test_runs` now draws from DuckDB itself.
+
 **Cost.** The same.

@@ -12,15 +12,7 @@ import types
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from ._preloading import Hints, codes_in
-
-# These keep nothing from call to call that changes an answer, but for the settings that _SETTING matches.
-_COMPUTING_PACKAGES = frozenset("""
-    numpy scipy pandas statsmodels sklearn numba pyarrow patsy dateutil
-    abc array bisect builtins calendar cmath collections copy copyreg dataclasses datetime decimal enum fractions
-    functools hashlib heapq itertools json math numbers operator random re reprlib statistics string struct time
-    types typing _abc _bisect _collections _datetime _functools _hashlib _heapq _json _operator _random _struct
-    _thread cloudpickle deskfarm""".split())
+from ._preloading import COMPUTING_PACKAGES, Hints, codes_in, is_known
 
 _SETTING = re.compile(r"(?i)_?(set|reset|register|enable|disable|use|patch).*|.*(option|config|setting|context)s?")
 _NOT_SETTINGS = frozenset("set setdefault setdiff1d setxor1d set_index reset_index set_axis set_params".split())
@@ -69,6 +61,7 @@ class Sightings:
         body = getattr(function, "__code__", None)
         return Hints(
             loads_late=loads_late,
+            has_strangers=not all(map(is_known, self.packages)),
             steers_imports=not names.isdisjoint(["environ", "putenv", "addsitedir"]) or {"sys", "path"} <= names,
             imports=[(name, ()) for name in first_imports] + (_imports(body) if body else []),
             assigned_globals=frozenset(_arguments(steps, "STORE_GLOBAL", "STORE_ATTR")),
@@ -81,7 +74,7 @@ class Sightings:
         with_generated = (list(_steps(code)) for each in self.codes for code in codes_in(each))
         of_self = {step.argval for code in with_generated for before, step in zip(code, code[1:])
                    if step.opname in _STORES and before.opname.startswith("LOAD_FAST") and _last(before) == "self"}
-        return (packages <= _COMPUTING_PACKAGES
+        return (packages <= COMPUTING_PACKAGES
                 and names.isdisjoint(_ESCAPES)
                 and not any(map(_SETTING.fullmatch, names - _NOT_SETTINGS))
                 and _arguments(steps, *_STORES) <= of_self | _PLAIN_ATTRIBUTES

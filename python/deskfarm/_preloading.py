@@ -5,6 +5,7 @@ A fork must still give what a new process would. journal/simulations.md has what
 
 import gc
 import importlib
+import importlib.machinery
 import importlib.util
 import os
 import pickle
@@ -15,6 +16,14 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 
+# These keep nothing from call to call that changes an answer, but for their settings.
+COMPUTING_PACKAGES = frozenset("""
+    numpy scipy pandas statsmodels sklearn numba pyarrow patsy dateutil
+    abc array bisect builtins calendar cmath collections copy copyreg dataclasses datetime decimal enum fractions
+    functools hashlib heapq itertools json math numbers operator random re reprlib statistics string struct time
+    types typing _abc _bisect _collections _datetime _functools _hashlib _heapq _json _operator _random _struct
+    _thread cloudpickle deskfarm""".split())
+
 _TWISTER_BYTES = 624 * 4
 
 
@@ -23,6 +32,8 @@ class Hints(NamedTuple):
 
     # Loading it starts threads that a fork would wait for in vain.
     loads_late: bool
+    # Loading it imports a package that isn't known to have no generator in native code.
+    has_strangers: bool
     # It may change what an import finds, or does.
     steers_imports: bool
     # The modules that it imports in its own body, with the names that it takes from them.
@@ -39,11 +50,15 @@ class _Lesson(NamedTuple):
     origins_by_module: dict[str, str | None]
     # A compiled function's place in the preloader's list, and the pickled types of its arguments.
     signatures: list[tuple[int, bytes]]
+    # It has loaded a stranger's native code, whose generators can't be found or reseeded.
+    native: bool
 
 
 class Preloader:
     def __init__(self, hints: Hints) -> None:
         self._hints = hints
+        self.may_load = not (hints.loads_late or hints.has_strangers)
+        self._extensions = _strange_extensions()
         self._tried: set[str] = set()
         self._entropy: set[int] = set()
         # The generators that the system has seeded, and so would seed otherwise in a new process.
@@ -95,8 +110,9 @@ class Preloader:
         if self._hints.imports and not self._hints.steers_imports:
             with self.importing():
                 for module, names in self._hints.imports:
-                    with suppress(BaseException):
-                        __import__(module, fromlist=names)
+                    if is_known(module):
+                        with suppress(BaseException):
+                            __import__(module, fromlist=names)
 
     def reseed(self) -> None:
         """In a fork, where Python has already reseeded its global generator."""
@@ -130,7 +146,8 @@ class Preloader:
     def lesson(self) -> _Lesson | None:
         """In a fork: what it has had to do for itself."""
         origins = {}
-        if len(sys.modules) != self._modules and not self._hints.steers_imports:
+        has_imported = len(sys.modules) != self._modules
+        if has_imported and not self._hints.steers_imports:
             origins = {name: spec.origin for name, module in list(sys.modules.items())
                        if name not in self._tried and (spec := _spec(module)) and spec.name == name}
         signatures = []
@@ -138,15 +155,17 @@ class Preloader:
             for arguments in list(function.overloads)[known:]:
                 with suppress(Exception):
                     signatures.append((place, pickle.dumps(arguments)))
-        return _Lesson(origins, signatures) if origins or signatures else None
+        native = has_imported and not _strange_extensions() <= self._extensions
+        return _Lesson(origins, signatures, native) if origins or signatures or not self.may_load else None
 
     def learn(self, lesson: _Lesson) -> None:
         origins = lesson.origins_by_module
         self._tried.update(origins)
+        self.may_load |= not (self._hints.loads_late or lesson.native)
         elsewhere = {name for name, origin in origins.items() if "." not in name and not _is_found_at(name, origin)}
         with self.importing():
             for name in origins:
-                if name.partition(".")[0] not in elsewhere:
+                if name.partition(".")[0] not in elsewhere and (is_known(name) or not lesson.native):
                     with suppress(BaseException):
                         importlib.import_module(name)
             for place, arguments in lesson.signatures:
@@ -169,6 +188,7 @@ class Preloader:
         self._signatures = [len(function.overloads) for function in self._compiled]
         self._tried.update(sys.modules)
         self._modules = len(sys.modules)
+        self._extensions = _strange_extensions()
         gc.freeze()
 
     def _has_systems_seed(self, seed_or_bits: Any) -> bool:
@@ -185,6 +205,16 @@ class Preloader:
         return any(name in self._hints.assigned_globals
                    or (type(value) is type(compiled) and id(value) not in seen and self._reads_assigned(value, seen))
                    for name, value in read)
+
+
+def is_known(module: str) -> bool:
+    package = module.partition(".")[0]
+    return package in COMPUTING_PACKAGES or package in sys.stdlib_module_names
+
+
+def _strange_extensions() -> set[str]:
+    return {name for name, module in list(sys.modules.items()) if (spec := _spec(module))
+            and isinstance(spec.loader, importlib.machinery.ExtensionFileLoader) and not is_known(spec.name)}
 
 
 def codes_in(code: types.CodeType) -> Iterator[types.CodeType]:

@@ -50,7 +50,7 @@ class _Server:
 
     def serve_task(self) -> bool:
         """Up to the order to end it. False if the interpreter is of no more use."""
-        if not (self._hints.loads_late or self._task or self._attempt(self._preload)):
+        if self._preloader.may_load and not (self._task or self._attempt(self._preload)):
             return False
         if self._items is None:
             return bool(self._in_new_process(functools.partial(self._attempt, self._run_batches)))

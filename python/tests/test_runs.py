@@ -269,6 +269,16 @@ random.seed(5), numpy.random.seed(5)
         self.assertEqual(list(fixed), [[random.Random(5).random(), new, old, random.Random(5).random(), old]] * 30)
         self.assertEqual(noted(imports).total(), 2)
 
+    def test_native_code_seeds_itself_for_each_item(self) -> None:
+        import duckdb  # type: ignore[import]
+
+        def imports_it(_: int) -> Any:
+            import duckdb as own
+            return own.sql("SELECT random()").fetchone()
+
+        for draw in [imports_it, lambda _: duckdb.sql("SELECT random()").fetchone()]:
+            self.assertEqual(len(set(farm.map(draw, range(6), tasks=2))), 6)
+
     def test_an_item_may_choose_what_it_imports(self) -> None:
         python = install("editions", tariff="EDITION = 1\n")
         Path("newer").mkdir()

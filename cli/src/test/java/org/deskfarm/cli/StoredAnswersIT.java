@@ -99,7 +99,15 @@ final class StoredAnswersIT {
     twins.sql(rows, "--output=/states", "--format=parquet", "--partition-by=state");
     assertThat(twins.sql("FROM '/states'")).isEqualTo("n,state\n1,paid.partial\n");
     assertThat(
-            twins.run(List.of("sql", rows, "--output=/state=open", "--format=parquet", "--partition-by=state")).err())
+            twins
+                .run(
+                    List.of(
+                        "sql",
+                        rows,
+                        "--output=/state=open",
+                        "--format=parquet",
+                        "--partition-by=state"))
+                .err())
         .contains("gives a value already");
   }
 

@@ -1,6 +1,5 @@
 package org.deskfarm.cli.sql;
 
-import org.deskfarm.format.schema.FolderValue;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -28,6 +27,7 @@ import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.table.Queries;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.schema.FolderValue;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.PlanExpression;
