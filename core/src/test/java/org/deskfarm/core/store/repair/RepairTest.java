@@ -210,7 +210,7 @@ class RepairTest {
       peer.diskBytes = (peer.floor().equals("low") ? 200 : 40) * FakeOffice.CHUNK_BYTES;
     }
     office.put("/claims", 48);
-    office.run(2_100_000);
+    office.run(3_900_000);
     // Disks even out in rounds. A later one may undo a move, but no copy goes to and fro.
     var arrivals =
         office.acquires().stream()
@@ -220,7 +220,7 @@ class RepairTest {
                     counting()));
     assertThat(arrivals.values()).isNotEmpty().allMatch(count -> count <= 2);
     office.orders.clear();
-    office.run(240_000);
+    office.run(1_260_000);
     assertThat(office.acquires()).isEmpty();
   }
 
