@@ -22,6 +22,11 @@ final class FlowRoute implements World.Route {
   }
 
   @Override
+  public void calls(Station from, Station to) {
+    NightPc.of(from).call(demand, to);
+  }
+
+  @Override
   public void readDisk(Station at, long bytes) {
     demand.add(NightPc.of(at).reads, (double) bytes);
   }

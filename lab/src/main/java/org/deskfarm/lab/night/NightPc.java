@@ -1,5 +1,10 @@
 package org.deskfarm.lab.night;
 
+import org.deskfarm.lab.office.Scenario;
+import org.deskfarm.lab.office.Prices;
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -54,6 +59,14 @@ final class NightPc extends ModelPc {
   private final boolean alone;
   private long sendingUntil;
   private Runnable comeBack = this::start;
+
+  /** Its peer has stopped since the night began, and has lost its worker and its connections. */
+  private boolean restarted;
+
+  private Flows.@Nullable Flow starting;
+
+  /** The processes that its present one has a connection to. */
+  private final Set<Station> called = new HashSet<>();
 
   NightPc(Site site, Hardware hardware, int number) {
     super(
@@ -117,6 +130,11 @@ final class NightPc extends ModelPc {
     if (leads && !event.bringsBack()) {
       site.loseLeader(event == Trace.Event.CRASH || event == Trace.Event.LEAVE);
     }
+    if (starting != null) {
+      starting.cancel();
+      starting = null;
+      start();
+    }
     switch (event) {
       case JOIN, WAKE, HEAL -> {
         comeBack.run();
@@ -127,12 +145,43 @@ final class NightPc extends ModelPc {
         comeBack =
             () -> {
               crash();
-              start();
-            };
+ restart();
+ };
       }
-      case CRASH -> crash();
-      case WIPE -> cutPower();
+      case CRASH -> {
+        crash();
+        comeBack = this::restart;
+      }
+      case WIPE -> {
+        cutPower();
+        comeBack = this::restart;
+      }
       case SLEEP, CUT, ISOLATE -> comeBack = sleep(false);
+    }
+  }
+
+  /** Where peers share cores, one's start takes them from the others. */
+  private void restart() {
+    restarted = true;
+    called.clear();
+    if (alone) {
+      start();
+    } else {
+      double seconds = site.costs.fixed(Prices.PEER);
+      starting = site.flows.start(new ResourceDemand().add(cores, seconds).lasting(seconds), this::started, this::started);
+    }
+  }
+
+  private void started() {
+    starting = null;
+    start();
+  }
+
+  /** Adds a handshake, if a stream to that process needs one. */
+  void call(ResourceDemand demand, Station other) {
+    if (called.add(other)) {
+      double each = site.costs.fixed(Prices.CONNECTION / 2);
+      demand.add(cores, each).add(of(other).cores, each);
     }
   }
 
@@ -147,7 +196,7 @@ final class NightPc extends ModelPc {
 
   @Override
   protected Work newWork(Station station) {
-    return new PcWork(site, station);
+    return new PcWork(site, station, restarted ? Scenario.Start.COLD : site.scenario.job().start());
   }
 
   @Override

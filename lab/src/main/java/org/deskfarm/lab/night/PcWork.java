@@ -17,11 +17,11 @@ final class PcWork extends ModelTasks<Home> {
   private boolean hasWorker;
   private double inputBytes;
 
-  PcWork(Site site, Station station) {
+  PcWork(Site site, Station station, Scenario.Start start) {
     super(station.loop, station.chooser);
     this.site = site;
     this.station = station;
-    Scenario.Start start = site.scenario.job().start();
+    
     hasWorker = start != Scenario.Start.COLD;
     inputBytes = start == Scenario.Start.WARM ? Double.MAX_VALUE : 0;
   }

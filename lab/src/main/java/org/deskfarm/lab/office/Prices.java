@@ -17,10 +17,13 @@ public final class Prices {
   public static final double RANGE = 0.03;
 
   /** Both ends of a TLS handshake. */
-  static final double CONNECTION = 0.014;
+  public static final double CONNECTION = 0.014;
 
   /** Both ends of a copy or a read. A job's own price includes its shuffle and its output. */
   static final double BYTE_MOVED = 6e-9;
+
+  /** Starting a peer, until it has a session. */
+  public static final double PEER = 2.5;
 
   /** Starting a worker, and its made-up first job. */
   public static final double WORKER = 3;

@@ -56,6 +56,7 @@ final class ModelTransfer {
 
     void receives(long count) {
       if (to != null) {
+        route.calls(from, to);
         route.send(to, from, count);
       }
     }

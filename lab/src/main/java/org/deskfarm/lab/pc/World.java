@@ -42,6 +42,9 @@ public interface World {
   interface Route {
     void send(Station from, Station to, long bytes);
 
+    /** One process asks another for bytes. A writer's few depots are taken to be connected. */
+    default void calls(Station from, Station to) {}
+
     void readDisk(Station at, long bytes);
 
     void writeDisk(Station at, long bytes);
