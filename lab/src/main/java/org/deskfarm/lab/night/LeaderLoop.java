@@ -28,6 +28,12 @@ final class LeaderLoop implements Loop {
   private static final long NANOS_PER_MESSAGE = 20_000;
   private static final long NANOS_PER_BYTE = 30;
 
+  // Among a bed's peers it waits for a core half of the time, and so does a successor's compiler.
+  // See journal/a-real-storm.md.
+  private static final double CROWDED_SLOWDOWN = 2;
+  private static final double COLD_SLOWDOWN = 4;
+  private static final double WARMING_NANOS = 8e9;
+
   private static final long TURN_NANOS = 1_000_000;
 
   /**
@@ -41,6 +47,7 @@ final class LeaderLoop implements Loop {
   private final RandomGenerator random;
   private final int peers;
   private final double speed;
+  private final boolean crowded;
   private final Map<Long, Runnable> timers = new HashMap<>();
   private final Deque<Runnable> first = new ArrayDeque<>();
   private final Deque<Runnable> ready = new ArrayDeque<>();
@@ -49,6 +56,7 @@ final class LeaderLoop implements Loop {
   private long lastTimer;
   private long busyUntilNanos;
   private long stepsCharged;
+  private long tookOverAtNanos = Long.MIN_VALUE / 2;
 
   /** The virtual time that all its actions have taken. */
   long chargedNanos;
@@ -58,7 +66,8 @@ final class LeaderLoop implements Loop {
   long cpuNanos;
   long longestActionNanos;
 
-  LeaderLoop(Timeline timeline, int peers, double speed) {
+  LeaderLoop(Timeline timeline, int peers, double speed, boolean crowded) {
+    this.crowded = crowded;
     this.timeline = timeline;
     this.peers = peers;
     this.speed = speed;
@@ -71,6 +80,7 @@ final class LeaderLoop implements Loop {
     first.clear();
     ready.clear();
     busyUntilNanos = 0;
+    tookOverAtNanos = chargedNanos;
   }
 
   void resetMeters() {
@@ -182,7 +192,8 @@ final class LeaderLoop implements Loop {
   }
 
   private void spend(double standardNanos) {
-    long nanos = (long) (standardNanos / speed);
+    double cold = COLD_SLOWDOWN * Math.exp((double) (tookOverAtNanos - chargedNanos) / WARMING_NANOS);
+    long nanos = (long) (standardNanos / speed * (crowded ? CROWDED_SLOWDOWN * (1 + cold) : 1));
     chargedNanos += nanos;
     busyUntilNanos = Math.max(busyUntilNanos, 1_000 * timeline.micros()) + nanos;
   }

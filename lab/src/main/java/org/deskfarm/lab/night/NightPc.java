@@ -127,7 +127,7 @@ final class NightPc extends ModelPc {
   }
 
   void undergo(Trace.Event event) {
-    if (leads && !event.bringsBack()) {
+    if (leads && !event.bringsBack() ) {
       site.loseLeader(event == Trace.Event.CRASH || event == Trace.Event.LEAVE);
     }
     if (starting != null) {

@@ -22,8 +22,8 @@ public final class Prices {
   /** Both ends of a copy or a read. A job's own price includes its shuffle and its output. */
   static final double BYTE_MOVED = 6e-9;
 
-  /** Starting a peer, until it has a session. */
-  public static final double PEER = 2.5;
+  /** Starting a peer, with what the kernel does for it. */
+  public static final double PEER = 4;
 
   /** Starting a worker, and its made-up first job. */
   public static final double WORKER = 3;
