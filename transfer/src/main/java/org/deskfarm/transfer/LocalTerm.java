@@ -40,12 +40,6 @@ final class LocalTerm implements Summand {
     sum.add(coefficient, spare, readSome(spare, length));
   }
 
-  @Override
-  public void read(SumBlock into, int length) throws IOException {
-    skipToStart(into);
-    Arrays.fill(into.bytes, readSome(into, length), length, (byte) 0);
-  }
-
   /** What comes before it is read too, since the checksums cover it. */
   private void skipToStart(SumBlock spare) throws IOException {
     while (unwanted > 0) {

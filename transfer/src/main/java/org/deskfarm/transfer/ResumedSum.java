@@ -38,10 +38,7 @@ final class ResumedSum implements Bytes {
   }
 
   private Bytes rest() {
-    Recipe recipe = resumption.recipe();
-    return recipe.getSparesCount() > 0
-        ? new BlockRace(holders, recipe, reached, length, resumption::doesWithout)
-        : new Sum(holders, recipe, reached, length).hasty(resumption.hasty());
+    return new Sum(holders, resumption.recipe(), reached, length).hasty(resumption.hasty());
   }
 
   private boolean hasRecipe() throws IOException {

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A group of three chunks and three blocks of parity, each on the peer of its own number. */
-class BlockRaceTest extends OfficeTest {
+class SpareBlocksTest extends OfficeTest {
   private static final int WIDTH = 3;
 
   private final List<Term> blocks = new ArrayList<>();
@@ -53,14 +53,13 @@ class BlockRaceTest extends OfficeTest {
 
   @ParameterizedTest
   @CsvSource({"1, 2", "3, 1", "2, 5", "4, 3", "5, 4"})
-  void neitherASourceThatHangsNorOneThatHasGoneIsWaitedFor(int hung, int gone) throws Exception {
-    var hang = new CountDownLatch(1);
-    peer(hung).mayServe = hang;
-    peer(gone).close();
+  void sparesStandInForSourcesThatHaveGone(int one, int other) throws Exception {
+    peer(one).close();
+    peer(other).close();
 
     lost.assertInFiles(office.fetch(peer(6), List.of(lost.piece(1))), 1);
 
-    hang.countDown();
+    
     assertThat(peer(6).fileOf(lost.id())).hasBinaryContent(lost.array());
   }
 
