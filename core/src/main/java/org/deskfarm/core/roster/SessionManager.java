@@ -295,6 +295,7 @@ public final class SessionManager {
     for (Session session : List.copyOf(present.values())) {
       long silence = heardUpTo - Math.max(session.heardAt, attentiveSince);
       if (silence > session.beatMillis + patience && evictions++ < EVICTIONS_PER_TICK) {
+        silenceLimit.foundAsleep();
         evict(session, Departure.SILENT, "it was silent for " + silence + " ms");
         if (silentCalls++ < SILENT_CALLS_PER_TICK) {
           callSilent(session);

@@ -13,6 +13,10 @@ final class SilenceLimit {
   private static final double LARGEST_STEP_MILLIS = 100;
   private static final double HALF_LIFE_MILLIS = 5_000;
 
+  /** While peers are falling asleep, silence means sleep far more often than a busy moment. */
+  private static final double SEVERAL_SLEEPERS = 2;
+
+  private double sleepers;
   private double lateMillis;
   private long reviewedAt;
   private long millis = 2 * Timing.BUSY_BEAT_MILLIS;
@@ -29,10 +33,18 @@ final class SilenceLimit {
     lateMillis += Math.clamp((byMillis - lateMillis) / 2, 0, LARGEST_STEP_MILLIS);
   }
 
+  /** A peer has stayed silent until its session ended. */
+  void foundAsleep() {
+    sleepers++;
+  }
+
   void review(int peers, long now) {
-    lateMillis *= StrictMath.pow(2, (reviewedAt - now) / HALF_LIFE_MILLIS);
+    double kept = StrictMath.pow(2, (reviewedAt - now) / HALF_LIFE_MILLIS);
+    lateMillis *= kept;
+    sleepers *= kept;
     reviewedAt = now;
-    double least = (double) (LEAST_BEATS * Timing.busyBeatMillis(peers));
+    long beat = sleepers > SEVERAL_SLEEPERS ? Timing.BUSY_BEAT_MILLIS : Timing.busyBeatMillis(peers);
+    double least = (double) (LEAST_BEATS * beat);
     millis =
         (long)
             Math.min(

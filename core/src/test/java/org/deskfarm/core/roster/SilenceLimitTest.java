@@ -15,6 +15,19 @@ class SilenceLimitTest {
   }
 
   @Test
+  void aLargeOfficeIsQuickerToSuspectOnlyWhilePeersAreFallingAsleep() {
+    limit.review(1_000, 100);
+    long usual = limit.millis();
+    for (int i = 0; i < 5; i++) {
+      limit.foundAsleep();
+    }
+    limit.review(1_000, 200);
+    assertThat(limit.millis()).isLessThan(usual / 2);
+    limit.review(1_000, 30_000);
+    assertThat(limit.millis()).isEqualTo(usual);
+  }
+
+  @Test
   void itStaysAboveWhatIsCommonForAsLongAsThatLasts() {
     for (long now = 100; now <= 3_000; now += 100) {
       limit.beatWasLate(1_000);

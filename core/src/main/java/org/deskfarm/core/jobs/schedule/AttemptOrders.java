@@ -94,8 +94,8 @@ final class AttemptOrders {
       start.setRecipes(context.store.recipesOn(input(task), floor));
     }
     List<WorkerState> neighbours = context.sharing.neighbours(attempt.worker);
-    // A leased map must find its input while there is no leader to ask.
-    boolean anywhere = attempt.leased && !rebuilds;
+    // A leased map must find its input while there is no leader to ask, and a rerun has no time to.
+    boolean anywhere = (attempt.leased || attempt.replaces != 0) && !rebuilds;
     if (anywhere || !neighbours.isEmpty()) {
       for (long object : input(task)) {
         addHolders(object, attempt.worker, anywhere, start);

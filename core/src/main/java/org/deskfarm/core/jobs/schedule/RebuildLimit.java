@@ -16,6 +16,12 @@ final class RebuildLimit {
   /** Where one peer in a hundred goes in a second, there is a rebuild for every five slots. */
   private static final double SLOTS_PER_REBUILD_AND_RATE = 400;
 
+  /** Any fewer would leave the cores idle while the job waits for its last maps. */
+  private static final double STORMY_RATE = 0.01;
+
+  /** Kept from reruns, which only the ranges that have moved wait for. */
+  private static final int RESERVED_PART = 4;
+
   private static final int LEAST_REBUILDS = 8;
 
   /** Maps that are made to rebuild are small, so a few splits tell. */
@@ -23,6 +29,7 @@ final class RebuildLimit {
 
   private final IntPredicate hasNoHolder;
   private long room = Long.MAX_VALUE;
+  private long reserved;
 
   RebuildLimit(IntPredicate hasNoHolder) {
     this.hasNoHolder = hasNoHolder;
@@ -34,8 +41,8 @@ final class RebuildLimit {
       return;
     }
     room =
-        Math.max(
-            LEAST_REBUILDS, Math.round(slots / (1 + SLOTS_PER_REBUILD_AND_RATE * departureRate)));
+        Math.max(LEAST_REBUILDS, Math.round(slots / (1 + SLOTS_PER_REBUILD_AND_RATE * Math.min(departureRate, STORMY_RATE))));
+    reserved = room / RESERVED_PART;
     for (Attempt attempt : attempts) {
       if (attempt.stage == Stage.FETCHING && !attempt.reported) {
         started(attempt.task);
@@ -53,6 +60,10 @@ final class RebuildLimit {
 
   boolean admits(TaskName task) {
     return hasRoom() || !rebuilds(task);
+  }
+
+  boolean admitsRerun(TaskName task) {
+    return room > reserved || !rebuilds(task);
   }
 
   boolean rebuilds(TaskName task) {

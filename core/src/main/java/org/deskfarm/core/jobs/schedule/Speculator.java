@@ -85,6 +85,7 @@ final class Speculator {
       boolean cloned,
       long now) {
     boolean ending = (all.size() - backups) * PEERS_PER_LAST_ATTEMPT <= peers;
+    boolean fewReruns = all.stream().filter(each -> each.replaces != 0).count() <= LEAST_BACKUPS;
     boolean alone = all.stream().map(each -> each.worker).distinct().limit(2).count() == 1;
     List<Attempt> chosen = new ArrayList<>();
     List<Late> late = new ArrayList<>();
@@ -98,9 +99,9 @@ final class Speculator {
       }
       double gain =
           excused.test(attempt) ? 0 : gainMillis(attempt, all.size(), alone, attempt.asOf(now));
-      // A whole band waits for a rerun, so the loss of that attempt would cost the job its age.
+      // A whole band waits for the last reruns, so the loss of one would cost the job its age.
       boolean hedged = ending && !attempt.divisible;
-      if (attempt.replaces != 0
+      if ((attempt.replaces != 0 && fewReruns)
           || (hedged && exposedMillis(attempt, now) / 1_000 * departureRate > TOLERATED_RISK)
           || (hedged && (cloned || attempt.worker.session.late(now)))) {
         gain = Math.max(gain, (double) (1 + now - attempt.startedAt));

@@ -229,6 +229,7 @@ final class GatheredExchange implements RunExchange {
       losses.restart(now);
     }
     losses.review(now);
+    liveCopies.review();
     baseWait.review(now);
   }
 

@@ -1,5 +1,7 @@
 package org.deskfarm.core.jobs.shuffle;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
@@ -19,11 +21,19 @@ import org.deskfarm.format.wire.Winner;
  */
 final class LiveCopies {
   private static final int OBJECTS_PER_TURN = 10_000;
+  private static final int MAPS_PER_REVIEW = 250;
+
+  /** If this part of the peers goes in a second, a last copy is often lost before its rescue. */
+  private static final double PERILOUS_RATE = 0.005;
+
+  /** A larger map costs much to run again whatever its input, and its runs cost much to copy. */
+  private static final int FEW_SPLITS = 4;
 
   private final Loop loop;
   private final LoggedJob job;
   private final ObjectLocations store;
   private final int wanted;
+  private final Deque<Winner> unreviewed = new ArrayDeque<>();
   private boolean closed;
 
   LiveCopies(Loop loop, LoggedJob job, ObjectLocations store) {
@@ -46,6 +56,32 @@ final class LiveCopies {
 
   void ousted(Winner winner) {
     keep(winner, 0);
+  }
+
+  /**
+   * While peers go fast, the runs of a map whose input has no holder get one more copy. To make
+   * them again would take a rebuild, for which every range that has moved would wait.
+   */
+  void review() {
+    if (job.spec.hasLiveCopies() || store.departureRate() < PERILOUS_RATE ) {
+      return;
+    }
+    if (unreviewed.isEmpty()) {
+      unreviewed.addAll(job.winners.maps());
+    }
+    for (int i = 0; i < MAPS_PER_REVIEW && !unreviewed.isEmpty(); i++) {
+      Winner map = unreviewed.remove();
+      if (map.getOutput().getRunsCount() > 0 && map.getTask().getSplitsCount() <= FEW_SPLITS && map.equals(job.winners.of(map.getTask()))) {
+        keep(map, map.getTask().getSplitsList().stream().anyMatch(this::hasNoHolder) ? wanted + 1 : wanted);
+      }
+    }
+  }
+
+  private boolean hasNoHolder(int split) {
+    long object = job.splits.likelyObject(split);
+    return job.splits.bytes(split) > 0
+        && store.presentHolders(object).isEmpty()
+        && store.awayHolders(object).stream().noneMatch(store::isAwaited);
   }
 
   /** The job is over. */

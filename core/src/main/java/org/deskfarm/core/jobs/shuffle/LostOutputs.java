@@ -246,7 +246,7 @@ final class LostOutputs {
     }
     for (int i = 0; i < WINNERS_PER_REVIEW && !unsurveyed.isEmpty(); i++) {
       Winner winner = unsurveyed.remove();
-      if (!readable(winner, now)) {
+      if (!readable(winner, now) && !isOnItsWay(winner, now)) {
         lose(winner, now);
       }
     }
@@ -370,6 +370,11 @@ final class LostOutputs {
         .mapToLong(holder -> holder.overdueMillis(now))
         .min()
         .orElse(0);
+  }
+
+  /** A new leader has yet to count the copies of hundreds of peers that are here. */
+  private boolean isOnItsWay(Winner winner, long now) {
+    return unreadable(winner, now).allMatch(id -> store.awayHolders(id).stream().anyMatch(answers));
   }
 
   private boolean replaced(Winner winner) {

@@ -231,9 +231,9 @@ final class StoreForJobs implements ObjectLocations {
 
   @Override
   public void keepLive(long object, int copies) {
-    demands.keepLive(object, copies);
-
-    replicaReports.repairer.monitor.suspect(object);
+    if (demands.keepLive(object, copies)) {
+      replicaReports.repairer.monitor.suspect(object);
+    }
   }
 
   @Override

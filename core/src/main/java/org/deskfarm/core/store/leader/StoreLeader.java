@@ -173,7 +173,9 @@ public final class StoreLeader implements SessionManager.Listener {
     replicaReports.tagger.tick();
     waitingPuts.tick(now);
     if (!sessionManager.settled()) {
-
+      if (!sessionManager.crowdRushing()) {
+        replicaReports.repairer.tickUnsettled();
+      }
       return;
     }
     if (!everSettled) {

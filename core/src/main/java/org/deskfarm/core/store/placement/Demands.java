@@ -176,13 +176,9 @@ public final class Demands {
     }
   }
 
-  /** A running job wants so many copies of an object that it wrote on peers that answer, or 0. */
-  public void keepLive(long id, int copies) {
-    if (copies == 0) {
-      liveCopies.remove(id);
-    } else {
-      liveCopies.put(id, copies);
-    }
+  /** A running job wants so many copies of an object that it wrote on peers that answer, or 0. Returns whether that is news. */
+  public boolean keepLive(long id, int copies) {
+    return copies != (copies == 0 ? liveCopies.remove(id) : liveCopies.put(id, copies));
   }
 
   public int liveCopies(long id) {

@@ -67,13 +67,18 @@ public final class Depots {
             && all.all().stream().filter(any -> any.info.getMachine().equals(machine)).count() > 1;
   }
 
+  /** Those of the job that has most there. Some may have left. */
+  public List<PeerRecord> on(String floor) {
+    List<PeerRecord> most = List.of();
+    for (DepotBooking booking : bookings) {
+      most = booking.on(floor).size() > most.size() ? booking.on(floor) : most;
+    }
+    return most;
+  }
+
   /** A few of the floor's depots, so that a run which is copied again is sure to find one. */
   public List<Member> some(String floor) {
-    List<PeerRecord> most =
-        bookings.stream()
-            .map(booking -> booking.on(floor))
-            .max(Comparator.comparingInt(List::size))
-            .orElse(List.of());
+    List<PeerRecord> most = on(floor);
     return members.reconciled(
         most.size() <= NOMINEES
             ? most

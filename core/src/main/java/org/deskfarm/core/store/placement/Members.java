@@ -116,6 +116,11 @@ public final class Members {
     return found;
   }
 
+  /** With those that a new leader still expects. */
+  public int presumedCount() {
+    return sessionManager.settled() ? reconciledCount : Math.max(reconciledCount, expected.cardinality());
+  }
+
   public int reconciledCount() {
     return reconciledCount;
   }
@@ -140,6 +145,11 @@ public final class Members {
   /** Whether the peer is here, and was not suspected at the last {@link #reviewSuspects}. */
   public boolean answers(PeerRecord peer) {
     return here(peer) && !quiet.get(peer.number);
+  }
+
+  /** The same, or it may only be slow to find this leader. */
+  public boolean mayAnswer(PeerRecord peer) {
+    return here(peer) ? answers(peer) : isAwaited(peer);
   }
 
   /**

@@ -4,7 +4,7 @@ package org.deskfarm.core.store.placement;
 public enum Need {
   /** One copy is present and nothing else could give its bytes, or only parity is left. */
   LAST_COPY,
-  /** The same, but running a map again would give them. */
+  /** The same, but running a map again would give them; or a run is two copies short. */
   LAST_MAP_OUTPUT,
   /** It is read by day, and a few more departures would put it out of reach. */
   THIN_COVER,

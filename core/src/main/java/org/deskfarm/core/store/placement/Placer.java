@@ -175,6 +175,11 @@ public final class Placer {
     yardsticks.placed();
   }
 
+  /** Whether the peer has room for an object, and a transfer to it is likely to succeed. */
+  public boolean couldTake(Member member, long size) {
+    return fits(size, any -> !any.doubtful(loop.now())).test(member);
+  }
+
   private static Predicate<Member> fits(long size, Predicate<Member> eligible) {
     return member ->
         member.freeBytes() > size && member.peer.takesCopies() && eligible.test(member);

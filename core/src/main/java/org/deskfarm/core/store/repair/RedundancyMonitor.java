@@ -205,8 +205,8 @@ public final class RedundancyMonitor {
     suspectWork(peer);
   }
 
-  private void inspectWork(long now) {
-    churn.review(members.reconciledCount(), now).forEach(this::suspectWork);
+  void inspectWork(long now) {
+    churn.review(members.presumedCount(), now).forEach(this::suspectWork);
     for (int i = 0; i < LOOKS_PER_TICK && !work.isEmpty(); i++) {
       inspect(work.removeFirstLong());
     }
@@ -280,7 +280,7 @@ public final class RedundancyMonitor {
     int live = demands.liveCopies(id);
     // In an exodus, the last holder of a task's output may go within the grace of the one before.
     Predicate<PeerRecord> counts =
-        kind == ObjectPurpose.MAP_OUTPUT || live > 0 ? members::answers : members::around;
+        kind == ObjectPurpose.MAP_OUTPUT || live > 0 ? members::mayAnswer : members::around;
     int present = 0;
     for (PeerRecord holder : holders) {
       present += counts.test(holder) ? 1 : 0;
@@ -342,6 +342,9 @@ public final class RedundancyMonitor {
     // Thin cover is urgent, but gets no copy beyond the disks' limit.
     if ((need == null || !need.urgent() || need.optional()) && holdsUpARemoval(id, present)) {
       return Need.LOST_COPY;
+    }
+    if (need == null && kind == ObjectPurpose.MAP_OUTPUT && present > 0 && present + 2 <= live) {
+      return Need.LAST_MAP_OUTPUT;
     }
     // A part is lost with any one of its many chunks, and the job's end then waits for its reduce.
     boolean renewed =

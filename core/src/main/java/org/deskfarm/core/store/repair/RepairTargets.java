@@ -73,6 +73,7 @@ final class RepairTargets {
   private final Locator locator;
   private final Placer placer;
   private final Balance balance;
+  private final DepotTurns depotTurns;
 
   RepairTargets(ObjectTable table, Members members, Locator locator, Placer placer) {
     this.members = members;
@@ -80,6 +81,7 @@ final class RepairTargets {
     this.locator = locator;
     this.placer = placer;
     balance = placer.balance;
+    depotTurns = new DepotTurns(members, placer.depots);
   }
 
   /**
@@ -91,9 +93,15 @@ final class RepairTargets {
   @Nullable Member forCopy(
       long id, boolean nearby, Predicate<Member> eligible, Predicate<Member> ready) {
     boolean mapOutput = table.kind(id) == ObjectPurpose.MAP_OUTPUT;
+    List<Member> present = locator.present(id);
+    if (mapOutput && !present.isEmpty() && !Placer.isLargeRun(table, id)) {
+      Member depot = depotTurns.next(table.holders(id), present, ready, member -> placer.couldTake(member, table.size(id)) && eligible.test(member));
+      if (depot != null) {
+        return depot;
+      }
+    }
     var holders = new Spread(table.holders(id));
     var staying = new Spread(balance.staying(id, table.holders(id)));
-    List<Member> present = locator.present(id);
     var sources = new Spread(present.stream().map(member -> member.peer).toList());
     if (Placer.isLargeRun(table, id)) {
       // Such runs fill the uplinks, which a copy within a source's switch doesn't use.

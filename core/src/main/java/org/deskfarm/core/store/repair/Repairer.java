@@ -49,6 +49,9 @@ public final class Repairer {
 
   private static final int WAITS = 24;
 
+  /** Runs wait for the same depots, so a few tell that those are busy. */
+  private static final int RENEWAL_WAITS = 6;
+
   /** Where few peers fit, a search looks at them all. A line ends its turn once past so many. */
   private static final int WIDE_LOOKS_PER_MILLI = 30;
 
@@ -211,6 +214,21 @@ public final class Repairer {
     }
   }
 
+  /**
+   * A leader that is new, or was paused, can't yet tell who is silent. But a running job's outputs
+   * can't wait for that, if their holders are known to have left.
+   */
+  public void tickUnsettled() {
+    long now = loop.now();
+    anySpareRoom = true;
+    monitor.inspectWork(now);
+    beginPasses(now);
+    for (Need need : List.of(Need.LAST_MAP_OUTPUT, Need.RENEWAL)) {
+      pass(queue.line(need, Demand.RUNNING_JOB));
+    }
+    trace.tick(now);
+  }
+
   /** For a peer that has finished its orders before the next tick. */
   public void passEarly() {
     if (earlyPasses++ < EARLY_PASSES_PER_TICK) {
@@ -240,9 +258,10 @@ public final class Repairer {
 
   private void pass(RepairQueue.Line line) {
     int waits = 0;
+    int mostWaits = line.need == Need.RENEWAL ? RENEWAL_WAITS : WAITS;
     boolean linksAlone = true;
     long looked = placer.looksBeyondSamples();
-    for (int tries = Math.min(TRIES, line.size()); tries > 0 && waits < WAITS; tries--) {
+    for (int tries = Math.min(TRIES, line.size()); tries > 0 && waits < mostWaits; tries--) {
       long id = queue.take(line);
       if (underway.busy(id)) {
         continue;
@@ -268,7 +287,7 @@ public final class Repairer {
       }
     }
     // To find that parity must wait takes a look at its whole group, and a job needs the leader.
-    if ((linksAlone || (shuffling && line.need == Need.PARITY)) && waits == WAITS) {
+    if ((linksAlone || (shuffling && line.need == Need.PARITY)) && waits == mostWaits) {
       bookedOut.add(line);
     }
   }

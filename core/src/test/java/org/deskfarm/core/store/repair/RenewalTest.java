@@ -119,6 +119,20 @@ class RenewalTest {
   }
 
   @Test
+  void renewalsLeaveEveryPeerFreeToTakeALastCopyAtOnce() {
+    office.leader().shuffling(true);
+    office.commitMillis = 2_000;
+    for (int i = 0; i < 200; i++) {
+      written(Purpose.MAP_OUTPUT, 3);
+    }
+    office.peers.subList(12, 24).forEach(FakePeer::leave);
+    holders.getFirst().leave();
+    office.run(1_900);
+
+    assertThat(office.acquires()).extracting(FakeOffice.Given::to).isNotEmpty().doesNotHaveDuplicates();
+  }
+
+  @Test
   void oneDepartureFromACrowdRenewsPartsButNoRunUntilOthersFollow() {
     office.add(96);
     office.run(4_000);
@@ -194,6 +208,39 @@ class RenewalTest {
     office.leader().keepLive(id, 3);
     office.run(3_400);
     assertThat(office.holders(id)).hasSize(4);
+  }
+
+  @Test
+  void aNewLeaderRenewsWhatIsKnownToBeShortWhileItStillAwaitsOthers() {
+    office.publishedSize = 1_000;
+    long id = written(Purpose.MAP_OUTPUT, 0);
+    long awaited = office.store(Purpose.MAP_OUTPUT, office.peers.subList(3, 6));
+    holders.getFirst().leave();
+    office.run(500);
+    office.peer("5").leave();
+    office.failOver();
+    office.leader().keepLive(id, 3);
+    office.leader().keepLive(awaited, 3);
+    office.run(1_500);
+
+    assertThat(office.term.sessionManager.settled()).isFalse();
+    assertThat(office.holders(id)).hasSize(4);
+    assertThat(office.holders(awaited)).hasSize(3);
+  }
+
+  @Test
+  void aRunThatIsTwoCopiesShortOfFourGoesAheadOfManyRenewals() {
+    office.leader().shuffling(true);
+    for (int i = 0; i < 200; i++) {
+      written(Purpose.MAP_OUTPUT, 3);
+    }
+    long precious = written(Purpose.MAP_OUTPUT, 3);
+    holders.getFirst().leave();
+    office.run(200);
+    office.leader().keepLive(precious, 4);
+    office.run(300);
+
+    assertThat(office.holders(precious)).hasSizeGreaterThan(3);
   }
 
   @Test
