@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.Arrays;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.ObjectHeader;
 import org.deskfarm.format.object.ObjectVerifier;

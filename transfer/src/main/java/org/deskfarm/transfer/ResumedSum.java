@@ -5,7 +5,6 @@ import java.io.InterruptedIOException;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.transfer.Resumption;
 import org.deskfarm.format.wire.Locate;
-import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.net.BulkStream;
 
 /** An object that is rebuilt by one {@link Sum} after another, as a {@link Resumption} says. */

@@ -43,7 +43,8 @@ final class SilenceLimit {
     lateMillis *= kept;
     sleepers *= kept;
     reviewedAt = now;
-    long beat = sleepers > SEVERAL_SLEEPERS ? Timing.BUSY_BEAT_MILLIS : Timing.busyBeatMillis(peers);
+    long beat =
+        sleepers > SEVERAL_SLEEPERS ? Timing.BUSY_BEAT_MILLIS : Timing.busyBeatMillis(peers);
     double least = (double) (LEAST_BEATS * beat);
     millis =
         (long)

@@ -48,7 +48,8 @@ public final class Resumption {
   }
 
   /**
-   * What to ask the leader before carrying on, if a term has lost its last holder, and no spare is left.
+   * What to ask the leader before carrying on, if a term has lost its last holder, and no spare is
+   * left.
    */
   public @Nullable Locate question() {
     return recipe.getTermsList().stream().allMatch(term -> term.getHoldersCount() > 0)

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.HolderFailure;
@@ -101,10 +100,14 @@ public final class SumPlan {
     List<Term> spares = new ArrayList<>(recipe.getSparesList().stream().map(remaining).toList());
     spares.removeIf(spare -> spare.getHoldersCount() == 0);
     int unused = spares.size();
-    terms.replaceAll(term -> term.getHoldersCount() > 0 || spares.isEmpty() ? term : spares.removeFirst());
-    Recipe.Builder next = Recipe.newBuilder().addAllTerms(terms).addAllSpares(spares).setBlock(recipe.getBlock());
+    terms.replaceAll(
+        term -> term.getHoldersCount() > 0 || spares.isEmpty() ? term : spares.removeFirst());
+    Recipe.Builder next =
+        Recipe.newBuilder().addAllTerms(terms).addAllSpares(spares).setBlock(recipe.getBlock());
     if (spares.size() < unused) {
-      int[] coefficients = ReedSolomon.coefficients(terms.stream().mapToInt(Term::getBlock).toArray(), recipe.getBlock());
+      int[] coefficients =
+          ReedSolomon.coefficients(
+              terms.stream().mapToInt(Term::getBlock).toArray(), recipe.getBlock());
       for (int i = 0; i < coefficients.length; i++) {
         next.getTermsBuilder(i).setCoefficient(coefficients[i]);
       }

@@ -192,7 +192,8 @@ final class LeaderLoop implements Loop {
   }
 
   private void spend(double standardNanos) {
-    double cold = COLD_SLOWDOWN * Math.exp((double) (tookOverAtNanos - chargedNanos) / WARMING_NANOS);
+    double cold =
+        COLD_SLOWDOWN * Math.exp((double) (tookOverAtNanos - chargedNanos) / WARMING_NANOS);
     long nanos = (long) (standardNanos / speed * (crowded ? CROWDED_SLOWDOWN * (1 + cold) : 1));
     chargedNanos += nanos;
     busyUntilNanos = Math.max(busyUntilNanos, 1_000 * timeline.micros()) + nanos;

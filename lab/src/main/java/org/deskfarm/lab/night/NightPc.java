@@ -1,25 +1,25 @@
 package org.deskfarm.lab.night;
 
-import org.deskfarm.lab.office.Scenario;
-import org.deskfarm.lab.office.Prices;
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.deskfarm.core.node.Work;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.office.Hardware;
+import org.deskfarm.lab.office.Prices;
+import org.deskfarm.lab.office.Scenario;
 import org.deskfarm.lab.pc.ModelPc;
 import org.deskfarm.lab.pc.ModelStorage;
 import org.deskfarm.lab.pc.ObjectDisk;
 import org.deskfarm.lab.pc.Station;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
+import org.jspecify.annotations.Nullable;
 
 /** A PC of the full-size night: its cores, disk and port are shared by {@link Flows}. */
 final class NightPc extends ModelPc {
@@ -127,7 +127,7 @@ final class NightPc extends ModelPc {
   }
 
   void undergo(Trace.Event event) {
-    if (leads && !event.bringsBack() ) {
+    if (leads && !event.bringsBack()) {
       site.loseLeader(event == Trace.Event.CRASH || event == Trace.Event.LEAVE);
     }
     if (starting != null) {
@@ -145,8 +145,8 @@ final class NightPc extends ModelPc {
         comeBack =
             () -> {
               crash();
- restart();
- };
+              restart();
+            };
       }
       case CRASH -> {
         crash();
@@ -168,7 +168,11 @@ final class NightPc extends ModelPc {
       start();
     } else {
       double seconds = site.costs.fixed(Prices.PEER);
-      starting = site.flows.start(new ResourceDemand().add(cores, seconds).lasting(seconds), this::started, this::started);
+      starting =
+          site.flows.start(
+              new ResourceDemand().add(cores, seconds).lasting(seconds),
+              this::started,
+              this::started);
     }
   }
 

@@ -65,7 +65,12 @@ final class NightSeat implements Replica.Log, Network.Receiver {
 
   NightSeat(Timeline timeline, VirtualNetwork network, Hardware hardware) {
     this.timeline = timeline;
-    loop = new LeaderLoop(timeline, hardware.peers(), hardware.processor().speed(), hardware.hosting().peersPerMachine() > 1);
+    loop =
+        new LeaderLoop(
+            timeline,
+            hardware.peers(),
+            hardware.processor().speed(),
+            hardware.hosting().peersPerMachine() > 1);
     coordinator = new Coordinator(loop);
     counted = CountedCode.newCoordinator(loop);
     seats = new ModelSeats(timeline, network, hardware.peers(), this);

@@ -21,7 +21,7 @@ final class PcWork extends ModelTasks<Home> {
     super(station.loop, station.chooser);
     this.site = site;
     this.station = station;
-    
+
     hasWorker = start != Scenario.Start.COLD;
     inputBytes = start == Scenario.Start.WARM ? Double.MAX_VALUE : 0;
   }

@@ -127,7 +127,7 @@ final class ModelSum {
     }
 
     /** The bytes that it had given when it failed. */
- long reached() {
+    long reached() {
       return transfer.endedWith;
     }
 

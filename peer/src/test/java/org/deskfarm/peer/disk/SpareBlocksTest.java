@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
 import org.deskfarm.core.transfer.ReedSolomon;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Acquire;
@@ -59,7 +58,6 @@ class SpareBlocksTest extends OfficeTest {
 
     lost.assertInFiles(office.fetch(peer(6), List.of(lost.piece(1))), 1);
 
-    
     assertThat(peer(6).fileOf(lost.id())).hasBinaryContent(lost.array());
   }
 

@@ -640,7 +640,11 @@ final class Planner {
     }
     return claims
         .urgent()
-        .filter(task -> claims.retries.contains(task) ? rebuildLimit.admits(task) : rebuildLimit.admitsRerun(task))
+        .filter(
+            task ->
+                claims.retries.contains(task)
+                    ? rebuildLimit.admits(task)
+                    : rebuildLimit.admitsRerun(task))
         .filter(task -> wanted.test(task) && isFor(worker, task) && runnable(task))
         .findFirst()
         .orElse(null);

@@ -41,7 +41,10 @@ final class RebuildLimit {
       return;
     }
     room =
-        Math.max(LEAST_REBUILDS, Math.round(slots / (1 + SLOTS_PER_REBUILD_AND_RATE * Math.min(departureRate, STORMY_RATE))));
+        Math.max(
+            LEAST_REBUILDS,
+            Math.round(
+                slots / (1 + SLOTS_PER_REBUILD_AND_RATE * Math.min(departureRate, STORMY_RATE))));
     reserved = room / RESERVED_PART;
     for (Attempt attempt : attempts) {
       if (attempt.stage == Stage.FETCHING && !attempt.reported) {

@@ -63,7 +63,7 @@ final class LiveCopies {
    * them again would take a rebuild, for which every range that has moved would wait.
    */
   void review() {
-    if (job.spec.hasLiveCopies() || store.departureRate() < PERILOUS_RATE ) {
+    if (job.spec.hasLiveCopies() || store.departureRate() < PERILOUS_RATE) {
       return;
     }
     if (unreviewed.isEmpty()) {
@@ -71,8 +71,14 @@ final class LiveCopies {
     }
     for (int i = 0; i < MAPS_PER_REVIEW && !unreviewed.isEmpty(); i++) {
       Winner map = unreviewed.remove();
-      if (map.getOutput().getRunsCount() > 0 && map.getTask().getSplitsCount() <= FEW_SPLITS && map.equals(job.winners.of(map.getTask()))) {
-        keep(map, map.getTask().getSplitsList().stream().anyMatch(this::hasNoHolder) ? wanted + 1 : wanted);
+      if (map.getOutput().getRunsCount() > 0
+          && map.getTask().getSplitsCount() <= FEW_SPLITS
+          && map.equals(job.winners.of(map.getTask()))) {
+        keep(
+            map,
+            map.getTask().getSplitsList().stream().anyMatch(this::hasNoHolder)
+                ? wanted + 1
+                : wanted);
       }
     }
   }

@@ -59,6 +59,8 @@ final class LostOutputs {
     /** A kept map's runs are being rebuilt from parity. */
     boolean restoring;
 
+    boolean absenceLogged;
+
     /** Those of its objects that were needed, and out of reach, at the last review. */
     List<Long> missed = List.of();
 
@@ -253,7 +255,11 @@ final class LostOutputs {
     losses.values().removeIf(loss -> replaced(loss.winner) || readable(loss.winner, now));
     for (Loss loss : losses.values()) {
       loss.missed = missed(loss, now);
-      awayHolders(loss.missed).forEach(store::awaited);
+      // Until the log has them as absent, each new leader sends the readers to them afresh.
+      boolean lasting = now - loss.since >= MOMENT_MILLIS && !loss.absenceLogged;
+      loss.absenceLogged |= lasting;
+      awayHolders(lasting ? unreadable(loss.winner, now).toList() : loss.missed)
+          .forEach(store::awaited);
       loss.restoring =
           loss.winner.getKeptFrom() != 0
               && now - loss.since < Timing.NAP_MILLIS

@@ -176,7 +176,10 @@ public final class Demands {
     }
   }
 
-  /** A running job wants so many copies of an object that it wrote on peers that answer, or 0. Returns whether that is news. */
+  /**
+   * A running job wants so many copies of an object that it wrote on peers that answer, or 0.
+   * Returns whether that is news.
+   */
   public boolean keepLive(long id, int copies) {
     return copies != (copies == 0 ? liveCopies.remove(id) : liveCopies.put(id, copies));
   }

@@ -118,7 +118,9 @@ public final class Members {
 
   /** With those that a new leader still expects. */
   public int presumedCount() {
-    return sessionManager.settled() ? reconciledCount : Math.max(reconciledCount, expected.cardinality());
+    return sessionManager.settled()
+        ? reconciledCount
+        : Math.max(reconciledCount, expected.cardinality());
   }
 
   public int reconciledCount() {

@@ -23,8 +23,8 @@ final class DepotTurns {
   }
 
   /**
-   * The next depot that is ready, and that shares no machine with the holders, nor a switch with all
-   * of those present. If none is ready, one that could take the copy later. Null if none could.
+   * The next depot that is ready, and that shares no machine with the holders, nor a switch with
+   * all of those present. If none is ready, one that could take the copy later. Null if none could.
    */
   @Nullable Member next(
       List<PeerRecord> holders,

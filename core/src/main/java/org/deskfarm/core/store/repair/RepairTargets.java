@@ -95,7 +95,12 @@ final class RepairTargets {
     boolean mapOutput = table.kind(id) == ObjectPurpose.MAP_OUTPUT;
     List<Member> present = locator.present(id);
     if (mapOutput && !present.isEmpty() && !Placer.isLargeRun(table, id)) {
-      Member depot = depotTurns.next(table.holders(id), present, ready, member -> placer.couldTake(member, table.size(id)) && eligible.test(member));
+      Member depot =
+          depotTurns.next(
+              table.holders(id),
+              present,
+              ready,
+              member -> placer.couldTake(member, table.size(id)) && eligible.test(member));
       if (depot != null) {
         return depot;
       }

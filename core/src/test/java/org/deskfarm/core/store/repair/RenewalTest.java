@@ -129,7 +129,10 @@ class RenewalTest {
     holders.getFirst().leave();
     office.run(1_900);
 
-    assertThat(office.acquires()).extracting(FakeOffice.Given::to).isNotEmpty().doesNotHaveDuplicates();
+    assertThat(office.acquires())
+        .extracting(FakeOffice.Given::to)
+        .isNotEmpty()
+        .doesNotHaveDuplicates();
   }
 
   @Test
