@@ -56,6 +56,10 @@ public record FileFacts(
     return new FileFacts(table, file, ranges, filter);
   }
 
+  public FileFacts filteredBy(BiPredicate<Integer, String> other) {
+    return new FileFacts(table, file, ranges, other);
+  }
+
   /** From a filter that can be trusted only for text, as far as all encodings spell it alike. */
   public static FileFacts ofBytes(
       TableSchema table, TableSchema.TableFile file, BiPredicate<Integer, String> filter) {

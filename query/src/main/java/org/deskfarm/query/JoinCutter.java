@@ -128,9 +128,11 @@ final class JoinCutter {
 
   Relation ofLargeSides(Relation left, Relation right) throws UncommittedException {
     if (!keys.isEmpty()) {
-      return left.isSmall() && join.getType() != Join.Type.FULL
-          ? shuffled(left, matching(right, left), keys)
-          : spread(left, right);
+      if (left.isSmall() && join.getType() != Join.Type.FULL) {
+        return shuffled(left, matching(right, left), keys);
+      }
+      Relation inPlace = new ClusteredJoin(chain, join, mark).cut(left, right);
+      return inPlace != null ? inPlace : spread(left, right);
     }
     if (isPlainIn()) {
       return largeIn(left, right);
@@ -154,7 +156,7 @@ final class JoinCutter {
   }
 
   /** Copying a row to several lanes is sound just where broadcasting it would be. */
-  private Relation spread(Relation left, Relation right) throws UncommittedException {
+  Relation spread(Relation left, Relation right) throws UncommittedException {
     boolean dealLeft = !join.getBuildLeft();
     Optional<HotKeys> found =
         (dealLeft ? maySendRight(join) : maySendLeft(join))
@@ -198,7 +200,7 @@ final class JoinCutter {
   }
 
   /** A small left side that can't be broadcast still spares the shuffle of rows that miss it. */
-  private Relation matching(Relation large, Relation small) {
+  Relation matching(Relation large, Relation small) {
     var semi = Join.newBuilder().setType(Join.Type.SEMI);
     keys.forEach(
         key ->

@@ -67,6 +67,11 @@ final class LeafRelations {
             false,
             true);
     Relation rows = stored(source.build(), columns, ceiling);
+    for (int at = 0; at < columns.size() && table.hasClustering() && !small; at++) {
+      if (source.getColumns(at).getName().equals(table.getClustering().getKey())) {
+        rows = rows.lying(Partitioning.clusteredBy(columns.get(at)));
+      }
+    }
     return columns.isEmpty() ? rows.project(List.of(), List.of()) : rows;
   }
 
@@ -137,6 +142,12 @@ final class LeafRelations {
   /** Of these columns, in the chunks that are not skipped. */
   static long readBytes(QueryTable table, List<SqlColumn> columns) {
     return (long) (unskipped(table) * bytes(table, columns));
+  }
+
+  /** The same for a source, which may have only some of a clustered table's parts. */
+  static long readBytes(QueryTable table, SqlSource source) {
+    return (long)
+        (StageSources.shareOfParts(table, source) * readBytes(table, source.getColumnsList()));
   }
 
   private static double unskipped(QueryTable table) {

@@ -82,7 +82,10 @@ public final class QueryExplanation {
   }
 
   private String source(SqlSource source) {
-    String share = source.getBroadcast() ? "all of " : "a share of ";
+    String share =
+        source.getSliced()
+            ? "the matching slices of "
+            : source.getBroadcast() ? "all of " : "a share of ";
     if (source.hasTable()) {
       return source.getColumnsList().stream()
           .map(SqlColumn::getName)

@@ -62,13 +62,7 @@ record Relation(
   }
 
   Stream<SqlSource> storedSources() {
-    return branches.stream()
-        .flatMap(branch -> branch.inputs().stream())
-        .flatMap(
-            input ->
-                input instanceof FragmentInput.Stored(SqlSource source)
-                    ? Stream.of(source)
-                    : Stream.empty());
+    return branches.stream().flatMap(SelectText::storedSources);
   }
 
   /** Has each run select from its own rows. */

@@ -3,6 +3,7 @@ package org.deskfarm.query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.SqlSource;
@@ -65,6 +66,15 @@ record SelectText(List<String> texts, List<FragmentInput> inputs) {
 
   private static String selectFrom(String items) {
     return "SELECT " + (items.isEmpty() ? "true" : items) + " FROM ";
+  }
+
+  Stream<SqlSource> storedSources() {
+    return inputs.stream()
+        .flatMap(
+            input ->
+                input instanceof FragmentInput.Stored(SqlSource source)
+                    ? Stream.of(source)
+                    : Stream.empty());
   }
 
   /** With every stored source read whole. */

@@ -6,11 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.deskfarm.format.declared.ClusterHashes;
 import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryStage;
+import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlFragment;
 import org.deskfarm.format.wire.SqlProgram;
@@ -59,6 +61,10 @@ final class StageChain {
   /** As in {@code CutLimits}. The rounds of a recursion stay in their task all the same. */
   boolean stepwise() {
     return limits().getStepwise() && !inRounds;
+  }
+
+  QueryTable table(SqlSource source) {
+    return plan.getTables(source.getTable());
   }
 
   boolean changesTable() {
@@ -161,8 +167,7 @@ final class StageChain {
         .mapToLong(
             source ->
                 source.hasTable()
-                    ? LeafRelations.readBytes(
-                        plan.getTables(source.getTable()), source.getColumnsList())
+                    ? LeafRelations.readBytes(plan.getTables(source.getTable()), source)
                     : requireNonNull(committed.get(source.getStage())).getBytes())
         .sum();
   }
@@ -230,13 +235,45 @@ final class StageChain {
     return stored(rows).orElseThrow(UncommittedException::new);
   }
 
+  /**
+   * Stores rows that can be read again in the order of a key's cluster hash. A map of a table that
+   * is clustered alike then takes them for a broadcast, and is given only the slices that it needs.
+   */
+  Relation sliced(Relation rows, PlanColumn key, int sliceBytes) throws UncommittedException {
+    int partitions = LeafRelations.partitions(rows.mostBytes(), limits());
+    PlanColumn hash = column(SqlType.Kind.BIGINT);
+    String name = ExpressionPrinter.name(hash);
+    Relation hashed =
+        rows.compute(List.of(hash), List.of(ClusterHashes.inSql(ExpressionPrinter.name(key))));
+    String range = name + " // " + Math.ceilDiv(ClusterHashes.COUNT, partitions);
+    Relation sorted =
+        route(hashed, hashed.columns(), range, partitions).choose("", " ORDER BY " + name);
+    int number =
+        end(
+            sorted,
+            PlanColumns.described(sorted.columns()),
+            SqlProgram.newBuilder().setSliceBytes(sliceBytes));
+    StageSize size = committed.get(number);
+    if (size == null) {
+      throw new UncommittedException();
+    }
+    return LeafRelations.stored(
+        SqlSource.newBuilder()
+            .setStage(number)
+            .addAllColumns(PlanColumns.described(rows.columns()))
+            .setSliced(true)
+            .build(),
+        rows.columns(),
+        new Relation.Ceiling(size.getRows(), size.getBytes(), false, false, false));
+  }
+
   void answer(Relation rows, List<SqlColumn> columns) {
-    end(rows, columns, true);
+    end(rows, columns, SqlProgram.newBuilder().setAnswer(true));
   }
 
   private Optional<Relation> stored(Relation rows) {
     List<SqlColumn> columns = PlanColumns.described(rows.columns());
-    int number = end(rows, columns, false);
+    int number = end(rows, columns, SqlProgram.newBuilder());
     return Optional.ofNullable(committed.get(number))
         .map(
             size ->
@@ -256,15 +293,11 @@ final class StageChain {
                         false)));
   }
 
-  private int end(Relation rows, List<SqlColumn> columns, boolean answer) {
+  private int end(Relation rows, List<SqlColumn> columns, SqlProgram.Builder program) {
     int number = nextNumber;
     nextNumber += plan.getNodesCount();
     if (!committed.containsKey(number)) {
-      var program =
-          SqlProgram.newBuilder()
-              .setAnswer(answer)
-              .setTyped(plan.getTypedAnswer())
-              .setStepwise(limits().getStepwise());
+      program.setTyped(plan.getTypedAnswer()).setStepwise(limits().getStepwise());
       if (rows.isReduce()) {
         program.setReduce(fragment(rows.branches().getFirst(), columns, program));
       } else {

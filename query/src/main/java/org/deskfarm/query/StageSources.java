@@ -1,7 +1,10 @@
 package org.deskfarm.query;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.SqlFragment;
 import org.deskfarm.format.wire.SqlProgram;
 import org.deskfarm.format.wire.SqlSource;
@@ -35,6 +38,28 @@ public final class StageSources {
                     : 1)
         .max()
         .orElse(1);
+  }
+
+  /** Whether a source of a clustered table has the parts of this density. */
+  public static boolean hasDensity(SqlSource source, int density) {
+    return density >= source.getLeastDensity()
+        && (source.getDensityBelow() == 0 || density < source.getDensityBelow());
+  }
+
+  /** How much of its table those are. */
+  public static double shareOfParts(QueryTable table, SqlSource source) {
+    List<Long> bytes = table.getClustering().getBytesByDensityList();
+    long leftOut =
+        IntStream.range(0, bytes.size())
+            .filter(density -> !hasDensity(source, density))
+            .mapToLong(bytes::get)
+            .sum();
+    return 1 - (double) leftOut / Math.max(1, table.getBytes());
+  }
+
+  /** Whether each task is given all of it. */
+  public static boolean isShipped(SqlSource source) {
+    return source.getBroadcast() && !source.getSliced();
   }
 
   /** That under which each of a broadcast's files is shipped. */

@@ -60,7 +60,8 @@ final class ErasuresCommand extends Subcommand implements Callable<Integer> {
           "snapshot %s: it has something else under the table's name; remove it".formatted(name);
       case TRASH -> "trash %s: until it expires, or `deskfarm trash empty`".formatted(name);
       case OUTPUT -> "output %s: made from the table before an erasure; purge it".formatted(name);
-      case STAGED_FILES -> "staged files %s: until their sync ends, or runs again".formatted(name);
+      case STAGED_FILES ->
+          "staged files %s: until their sync ends. If it was killed, purge them".formatted(name);
       case JOB ->
           "job %s: it has read the table before an erasure; `deskfarm job cancel` ends it"
               .formatted(name);

@@ -32,6 +32,7 @@ final class DirectPlan {
       narrowed
           .getTablesBuilder(place)
           .clearScattered()
+          .clearClustering()
           .setRows(
               files.stream().mapToLong(f -> f.file().getManifest().getSummary().getRows()).sum())
           .setBytes(files.stream().mapToLong(f -> f.file().getManifest().getSize()).sum())

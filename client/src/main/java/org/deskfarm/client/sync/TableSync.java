@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ import org.deskfarm.client.get.NotATable;
 import org.deskfarm.client.put.PutReadings;
 import org.deskfarm.client.put.SourceFile;
 import org.deskfarm.client.table.TableLoader;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.Digests;
 import org.deskfarm.format.declared.TableNames;
@@ -40,6 +42,9 @@ public final class TableSync {
   private static final int MOST_FILES = 2_000;
 
   private static final long MOST_BYTES = 16_000_000_000L;
+
+  /** No commit's files are staged for so long. A sync whose were would only fail. */
+  private static final Duration LONGEST_STAGING = Duration.ofHours(12);
 
   private final Store store;
   private final Names names;
@@ -254,11 +259,18 @@ public final class TableSync {
     return PutReadings.forTable(reading.setHasHeader(reading.getColumnsCount() == 0).build());
   }
 
-  /** Also what an interrupted run of this very sync has left. */
+  /** Also what an interrupted run of this very sync has left, and what any other left long ago. */
   private void purgeStaged() throws IOException, InterruptedException {
+    long abandoned = System.currentTimeMillis() - LONGEST_STAGING.toMillis();
     for (Entry entry : names.list(Paths.ROOT)) {
       if (entry.getPath().startsWith(stagingPrefix)) {
         var _ = names.remove(entry.getPath(), true, true);
+      } else if (TableNames.isStaging(entry.getPath()) && entry.getCreatedMillis() < abandoned) {
+        try {
+          var _ = names.remove(entry.getPath(), true, true);
+        } catch (Refused _) {
+          // It is another user's, or another sync has just purged it.
+        }
       }
     }
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -25,6 +26,7 @@ import org.deskfarm.client.table.TableOutline.OutlinedFile;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.bytes.FileBytes;
 import org.deskfarm.engine.input.infer.ParquetSchema;
+import org.deskfarm.format.declared.ClusterHashes;
 import org.deskfarm.format.object.SectionReader;
 import org.deskfarm.format.schema.BloomFilters;
 import org.deskfarm.format.schema.ChunkRuns;
@@ -104,6 +106,7 @@ final class ChunkSkipper {
   private final Function<NamedFile, FileBytes> contents;
   private final ChunkLister lister;
   private final TableOutline outline;
+  private final PartKeys keys;
 
   /** Of the chunks of each file that was listed, by the place of its first. */
   private final Map<Integer, int[]> lengths = new HashMap<>();
@@ -121,6 +124,7 @@ final class ChunkSkipper {
       Function<NamedFile, FileBytes> contents) {
     this.outline = outline;
     table = outline.table;
+    keys = new PartKeys(table);
     conditions = new ScanConditions(plan, place, table.readableFields());
     this.lister = lister;
     this.fetcher = fetcher;
@@ -135,7 +139,7 @@ final class ChunkSkipper {
   SkippedChunks find() throws IOException, InterruptedException {
     List<OutlinedFile> doubtful = List.of();
     if (conditions.canRuleOut()) {
-      doubtful = outline.mayMatch(conditions);
+      doubtful = outline.mayMatch(conditions, keys);
       outline.files.forEach(each -> skipped.set(each.first(), each.end()));
       doubtful.forEach(each -> skipped.clear(each.first(), each.end()));
     }
@@ -206,6 +210,8 @@ final class ChunkSkipper {
       lengths.put(each.first, each.chunks.stream().mapToInt(Chunk::getLength).toArray());
       if (each.manifest().getTailOffset() > 0 && !each.manifest().getIndivisible()) {
         parquet.add(each);
+      } else if (PartKeys.of(file).hasKey()) {
+        skipByHashes(each, indexes);
       } else {
         each.chunks.stream()
             .filter(chunk -> chunk.getIndexSections() > 0)
@@ -214,6 +220,21 @@ final class ChunkSkipper {
     }
     whileItHelps(indexes, INDEXES_AT_ONCE, this::consult);
     whileItHelps(parquet, FOOTERS_AT_ONCE, this::consultFooters);
+  }
+
+  /** A chunk's filter is wanted only if the hashes have left it a key that it may lack. */
+  private void skipByHashes(ChunkedFile part, List<CarriedIndex> indexes) {
+    FileFacts facts = FileFacts.of(table, part.file, part.file.ranges());
+    boolean keyed =
+        !conditions.mayMatch(
+            facts.filteredBy((place, key) -> keys.hash(part.file, place, key).isEmpty()));
+    for (int chunk = 0; keyed && chunk < part.chunks.size(); chunk++) {
+      if (conditions.mayMatch(facts.filteredBy(keys.inChunk(part.file, chunk)))) {
+        indexes.add(new CarriedIndex(part, part.chunks.get(chunk)));
+      } else {
+        skipped.set(part.first + chunk);
+      }
+    }
   }
 
   private interface Consultation<T> {
@@ -327,7 +348,8 @@ final class ChunkSkipper {
           ChunkIndex.parseFrom(open(IndexSections.FIRST, fetched).orElse(new byte[0]));
       // A resumed put may have had other options.
       if (found.getVersion() <= IndexSections.VERSION
-          && TextOptions.parseFrom(found.getReading()).equals(owner.manifest().getReading())) {
+          && (PartKeys.of(owner.file).hasKey()
+              || TextOptions.parseFrom(found.getReading()).equals(owner.manifest().getReading()))) {
         index = found;
       }
     }
@@ -339,6 +361,16 @@ final class ChunkSkipper {
           : FileFacts.ofBytes(table, owner.file, filter);
     }
 
+    /** Empty if the filters say nothing of it. */
+    private OptionalLong inFilter(int place, String key) {
+      if (!index.getFilteredList().contains(place)) {
+        return OptionalLong.empty();
+      }
+      return PartKeys.of(owner.file).hasKey()
+          ? keys.hash(owner.file, place, key).stream().map(ClusterHashes::inFilter).findAny()
+          : OptionalLong.of(BloomFilters.hash(place, key));
+    }
+
     void skip(Function<Integer, Optional<byte[]>> sections) {
       Map<Integer, Optional<byte[]>> opened = new HashMap<>();
       for (int next = 0; next < index.getZonesCount(); next++) {
@@ -347,8 +379,9 @@ final class ChunkSkipper {
         int from = owner.find(objects);
         BiPredicate<Integer, String> filter =
             (place, key) -> {
-              long hash = BloomFilters.hash(place, key);
-              return !index.getFilteredList().contains(place)
+              OptionalLong sought = inFilter(place, key);
+              long hash = sought.orElse(0);
+              return sought.isEmpty()
                   || opened
                       .computeIfAbsent(IndexSections.sectionOf(hash, carrier), sections)
                       .map(section -> IndexSections.mayHold(hash, carrier, index, zone, section))

@@ -5,12 +5,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import org.deskfarm.format.declared.ClusterHashes;
 import org.deskfarm.format.schema.ChunkRuns;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TableChange;
 import org.deskfarm.format.wire.TablePart;
-import org.deskfarm.sql.change.ChangedTable;
 import org.deskfarm.sql.change.Compaction;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,7 @@ final class Compactor {
   private static SubmitJob ofHashes(ChangeDraft draft, StoredTable table, double share)
       throws IOException, InterruptedException {
     long from = share == 1 ? 0 : table.head().getCompactedTo();
-    long to = Math.min(ChangedTable.HASHES, from + (long) Math.ceil(share * ChangedTable.HASHES));
+    long to = Math.min(ClusterHashes.COUNT, from + (long) Math.ceil(share * ClusterHashes.COUNT));
     var retired = new BitSet();
     var staying = new BitSet();
     for (Manifest file : table.parts()) {
@@ -50,7 +50,7 @@ final class Compactor {
         table,
         new Compaction.OfHashes(from, to, staying.stream().boxed().toList()),
         TableChange.newBuilder()
-            .setCompactedTo(to % ChangedTable.HASHES)
+            .setCompactedTo(to % ClusterHashes.COUNT)
             .addAllRetired(ChunkRuns.runs(retired)),
         file ->
             retired.get(numberOf(file.getManifest())) || staying.get(numberOf(file.getManifest())));

@@ -64,12 +64,12 @@ final class TableOutline {
         files.stream().gather(Gatherers.windowFixed(FILES_IN_A_GROUP)).map(Group::new).toList();
   }
 
-  /** Those whose own ranges don't rule them out, in order. */
-  List<OutlinedFile> mayMatch(ScanConditions conditions) {
+  /** Those whose own ranges and hashes don't rule them out, in order. */
+  List<OutlinedFile> mayMatch(ScanConditions conditions, PartKeys keys) {
     return groups.stream()
         .filter(conditions::mayMatch)
         .flatMap(group -> group.members.stream())
-        .filter(each -> conditions.mayMatch(facts(each)))
+        .filter(each -> conditions.mayMatch(facts(each).filteredBy(keys.inFile(each.file))))
         .toList();
   }
 

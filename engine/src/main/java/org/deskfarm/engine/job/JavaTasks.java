@@ -51,7 +51,7 @@ public final class JavaTasks {
       job =
           LoadedJob.load(
               loader, name, program.getParametersMap(), program.getReduceParametersList(), context);
-      if (!workload.getTask().getStateKey().isEmpty()) {
+      if (!workload.getTask().getStateKey().isEmpty() || workload.getTask().getClusteredInput()) {
         job.includeCombinerFields();
       }
       if (workload.getTask().hasReduce() && !workload.getTask().getReduce().getFolding()) {

@@ -88,15 +88,10 @@ final class LoadedJob extends Environment {
     }
   }
 
-  /** For records that are kept as state, where they may be folded. */
+  /** For records that may be folded: as kept state, or by maps of a clustered table. */
   void includeCombinerFields() {
     schema.includeCombinerFields();
     combinerFields = schema.combinerFields();
-  }
-
-  /** Null unless maps are to fold what they emit. */
-  @Nullable Combiner mapCombiner() {
-    return job instanceof Combiner combiner && schema.combinerFields() == 0 ? combiner : null;
   }
 
   JobShape shape() {

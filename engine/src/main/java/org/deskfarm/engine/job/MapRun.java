@@ -2,6 +2,7 @@ package org.deskfarm.engine.job;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 import org.deskfarm.api.Batch;
 import org.deskfarm.api.BatchJob;
 import org.deskfarm.api.Column;
@@ -22,6 +23,8 @@ import org.deskfarm.engine.input.scan.RowInput;
 import org.deskfarm.engine.input.scan.SampleShare;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.engine.input.scan.TableRows;
+import org.deskfarm.engine.shuffle.RecordSink;
+import org.deskfarm.engine.shuffle.Rows;
 import org.deskfarm.engine.shuffle.ShuffleWriter;
 import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.Program;
@@ -70,15 +73,7 @@ final class MapRun {
   }
 
   private TaskOutput.Builder toShuffle() {
-    Combiner combiner = loaded.mapCombiner();
-    ShuffleWriter shuffle =
-        combiner != null
-            ? ShuffleWriter.folding(
-                loaded.layout(),
-                workload,
-                context,
-                rows -> new CombinerFold(combiner, loaded.schema, rows))
-            : ShuffleWriter.plain(loaded.layout(), workload, context);
+    ShuffleWriter shuffle = newShuffle();
     betweenSplits = shuffle.sink()::nextSplit;
     try {
       mapAll(new ShuffleEmitter(loaded.schema, shuffle.sink(), context, threads));
@@ -88,6 +83,20 @@ final class MapRun {
       }
     }
     return shuffle.finish(SampleShare.bytesRead(shares));
+  }
+
+  /** A combiner's own fields widen every record, which pays only where equal keys lie together. */
+  private ShuffleWriter newShuffle() {
+    if (loaded.job instanceof Combiner combiner) {
+      Function<Rows, RecordSink.Fold> fold =
+          rows -> new CombinerFold(combiner, loaded.schema, rows);
+      if (loaded.schema.combinerFields() == 0) {
+        return ShuffleWriter.folding(loaded.layout(), workload, context, fold);
+      } else if (workload.getTask().getClusteredInput()) {
+        return ShuffleWriter.foldingNeighbours(loaded.layout(), workload, context, fold);
+      }
+    }
+    return ShuffleWriter.plain(loaded.layout(), workload, context);
   }
 
   private void mapAll(RecordEmitter out) {

@@ -2,7 +2,10 @@ package org.deskfarm.engine.output;
 
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -11,7 +14,9 @@ import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.BulkOutputStream;
 import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.object.ObjectBuffer;
 import org.deskfarm.format.scan.LineDigest;
+import org.deskfarm.format.schema.IndexSections;
 import org.deskfarm.format.table.UnspelledText;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.Cut;
@@ -31,6 +36,11 @@ import org.jspecify.annotations.Nullable;
  * is taken as text.
  */
 public final class PartWriter extends BulkOutputStream {
+  /** Gives each chunk of spelled text, in turn, the index that it is to carry. */
+  public interface Indexer {
+    IndexSections of(Chunk sealed);
+  }
+
   /**
    * Finished parts' buffers, for the next parts. Weakly held, so that they never count against a
    * task's memory cap.
@@ -47,6 +57,8 @@ public final class PartWriter extends BulkOutputStream {
   private final LineDigest spelled = new LineDigest();
   private final @Nullable Misfits misfits;
   private boolean takesUnspelled = true;
+
+  private @Nullable Indexer indexer;
 
   /** Kept, so that a job which swallows the exception can't finish with a chunk missing. */
   private @Nullable TaskException failure;
@@ -68,6 +80,11 @@ public final class PartWriter extends BulkOutputStream {
         columns == 0 ? null : new Misfits(columns, workload.getTask().getProgram().hasStreaming());
     tables = new TableCutter(chunkSize, key, new Files());
     cutter = new ChunkCutter(chunkSize, buffers, this::store);
+  }
+
+  /** Before any write. */
+  public void indexWith(Indexer chosen) {
+    indexer = chosen;
   }
 
   private static synchronized Queue<byte[]> spareBuffers() {
@@ -152,7 +169,19 @@ public final class PartWriter extends BulkOutputStream {
 
   private void store(Cut cut) throws IOException {
     long id = nextId();
-    chunks.add(cut.seal(id, key, fileOf(id)));
+    if (indexer == null) {
+      chunks.add(cut.seal(id, key, fileOf(id)));
+    } else {
+      var sealed = new ObjectBuffer(cut.chunk().getLength() / 4);
+      Chunk chunk = cut.seal(id, key, sealed);
+      chunks.add(indexer.of(chunk).appendTo(chunk, key, sealed));
+      try (var file =
+          FileChannel.open(fileOf(id), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        for (ByteBuffer bytes = sealed.bytes(); bytes.hasRemaining(); ) {
+          file.write(bytes);
+        }
+      }
+    }
     cut.release();
   }
 

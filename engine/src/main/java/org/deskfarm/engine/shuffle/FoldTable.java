@@ -14,6 +14,9 @@ final class FoldTable {
   /** A pause lasts for this many times the records that were tried. */
   private static final int PAUSE_FACTOR = 64;
 
+  /** So few are in the cache anyway. */
+  private static final int CACHED_ROWS = 16_384;
+
   private final Rows rows;
   private final RecordSink.Fold fold;
   private final KeyTable keys;
@@ -42,7 +45,9 @@ final class FoldTable {
   void take(int count, long[] keyHashes, int[] textStarts, long[] hashes, long[] sections) {
     int first = rows.size;
     int textBeforeFolds = rows.textSize;
-    keys.prefetch(keyHashes, count);
+    if (rows.size > CACHED_ROWS) {
+      keys.prefetch(keyHashes, count);
+    }
     for (int i = 0; i < count; i++) {
       int row = first + i;
       int section = (int) sections[row];
@@ -50,13 +55,33 @@ final class FoldTable {
       if (!sums.isDropped(section)) {
         // A fold may set a text of any length, so none is made once the memory is full.
         int total = rows.textSize > mostTextBytes ? KeyTable.ABSENT : keys.find(row, keyHashes[i]);
+        // If the total was damaged, the sums stay wrong.
+        long unfolded = hashes[row];
+        int folded = 0;
         if (total == KeyTable.ABSENT) {
-          keptAs[i] = rows.size++;
-          rows.copy(row, keptAs[i]);
-          sections[keptAs[i]] = section;
-          keys.add(keptAs[i], keyHashes[i]);
+          total = rows.size++;
+          keptAs[i] = total;
+          rows.copy(row, total);
+          sections[total] = section;
+          keys.add(total, keyHashes[i]);
         } else {
-          sums.fold(section, foldInto(total, row, keyHashes[i]) - hashes[row]);
+          unfolded += RowHash.extend(keyHashes[i], rows, total, rows.keyFields);
+          fold.fold(total, row);
+          folded++;
+        }
+        // A run of one key needs one search, and one more hash.
+        while (i + 1 < count
+            && keyHashes[i + 1] == keyHashes[i]
+            && rows.textSize <= mostTextBytes
+            && rows.same(total, rows, first + i + 1, rows.keyFields)) {
+          keptAs[++i] = KeyTable.ABSENT;
+          unfolded += hashes[first + i];
+          fold.fold(total, first + i);
+          folded++;
+        }
+        if (folded > 0) {
+          sums.fold(section, RowHash.extend(keyHashes[i], rows, total, rows.keyFields) - unfolded);
+          folds += folded;
         }
       }
     }
@@ -86,14 +111,6 @@ final class FoldTable {
   void clear() {
     keys.clear();
     folds = 0;
-  }
-
-  /** Returns the change in the total's hash. If the total was damaged, the sums stay wrong. */
-  private long foldInto(int total, int next, long keyHash) {
-    long before = RowHash.extend(keyHash, rows, total, rows.keyFields);
-    fold.fold(total, next);
-    folds++;
-    return RowHash.extend(keyHash, rows, total, rows.keyFields) - before;
   }
 
   private void dropFoldedText(int count, int[] textStarts) {

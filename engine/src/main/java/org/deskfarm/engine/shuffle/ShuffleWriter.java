@@ -26,6 +26,15 @@ public final class ShuffleWriter {
     void combine(RecordCursor sorted, RecordSink combined);
   }
 
+  /** What is known of the order in which records come. */
+  private enum Order {
+    ANY,
+    /** Those with equal keys mostly lie close together, so a small batch folds them. */
+    CLUSTERED,
+    /** They are in order, and all of one range. */
+    SORTED
+  }
+
   private static final long GENERATED_SAMPLE_BYTES = 1 << 20;
 
   private final RecordLayout layout;
@@ -45,20 +54,23 @@ public final class ShuffleWriter {
       TaskContext context,
       @Nullable Function<Rows, RecordSink.Fold> fold,
       @Nullable SortedCombiner combiner,
-      boolean inOrder) {
+      Order order) {
     this.layout = layout;
     task = workload.getTask().getMap();
-    var memory = new MapMemory(context.memoryBytes(), fold != null || combiner != null);
+    var memory =
+        new MapMemory(
+            context.memoryBytes(), (fold != null && order == Order.ANY) || combiner != null);
     var serials = new SerialFields(layout);
     result =
         task.getSampleKeys() > 0
             ? new KeySampler(layout, workload.getTask(), memory)
-            : new Runs(layout, workload, memory, serials, inOrder, context);
+            : new Runs(layout, workload, memory, serials, order == Order.SORTED, context);
     back =
         new RecordSink(
             layout,
             result.router(),
-            new RecordSink.Limits(result.batchBytes(), memory.combiningBytes()),
+            new RecordSink.Limits(
+                result.batchBytes(), Math.max(result.batchBytes(), memory.combiningBytes())),
             serials,
             fold == null ? null : fold.andThen(this::guarded),
             this::pass);
@@ -77,12 +89,12 @@ public final class ShuffleWriter {
   }
 
   public static ShuffleWriter plain(RecordLayout layout, Workload workload, TaskContext context) {
-    return new ShuffleWriter(layout, workload, context, null, null, false);
+    return new ShuffleWriter(layout, workload, context, null, null, Order.ANY);
   }
 
   /** For records that come in order, and are all of one range. */
   static ShuffleWriter inOrder(RecordLayout layout, Workload workload, TaskContext context) {
-    return new ShuffleWriter(layout, workload, context, null, null, true);
+    return new ShuffleWriter(layout, workload, context, null, null, Order.SORTED);
   }
 
   public static ShuffleWriter folding(
@@ -90,12 +102,21 @@ public final class ShuffleWriter {
       Workload workload,
       TaskContext context,
       Function<Rows, RecordSink.Fold> fold) {
-    return new ShuffleWriter(layout, workload, context, fold, null, false);
+    return new ShuffleWriter(layout, workload, context, fold, null, Order.ANY);
+  }
+
+  /** For records whose equal keys mostly lie close together. */
+  public static ShuffleWriter foldingNeighbours(
+      RecordLayout layout,
+      Workload workload,
+      TaskContext context,
+      Function<Rows, RecordSink.Fold> fold) {
+    return new ShuffleWriter(layout, workload, context, fold, null, Order.CLUSTERED);
   }
 
   public static ShuffleWriter combining(
       RecordLayout layout, Workload workload, TaskContext context, SortedCombiner combiner) {
-    return new ShuffleWriter(layout, workload, context, null, combiner, false);
+    return new ShuffleWriter(layout, workload, context, null, combiner, Order.ANY);
   }
 
   public RecordSink sink() {

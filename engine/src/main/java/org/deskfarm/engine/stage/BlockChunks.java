@@ -23,16 +23,29 @@ final class BlockChunks implements BlockSink {
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
   private final TaskOutput.Builder output = TaskOutput.newBuilder();
 
+  /** See {@code SqlProgram.slice_bytes}. */
+  private final int sliceBytes;
+
+  private long unsealedBytes;
+
   BlockChunks(Workload workload) {
     this.workload = workload;
+    sliceBytes = workload.getTask().getProgram().getStage().getSql().getSliceBytes();
   }
 
   @Override
   public void add(int map, RowBlock block) throws IOException {
-    codec.write(block, body);
-
-    output.setUnpackedBytes(output.getUnpackedBytes() + block.unpackedBytes());
-    if (body.size() >= CHUNK_BYTES) {
+    RowBlock stored = block;
+    if (sliceBytes > 0) {
+      stored = new RowBlock(block.columns().subList(0, block.columns().size() - 1));
+      if (body.size() == 0) {
+        output.addFirstHashes(block.columns().getLast().low[0]);
+      }
+    }
+    codec.write(stored, body);
+    output.setUnpackedBytes(output.getUnpackedBytes() + stored.unpackedBytes());
+    unsealedBytes += stored.unpackedBytes();
+    if (sliceBytes > 0 ? unsealedBytes >= sliceBytes : body.size() >= CHUNK_BYTES) {
       seal();
     }
   }
@@ -49,6 +62,7 @@ final class BlockChunks implements BlockSink {
     long id = BlockSink.nextId(workload, output.getChunksCount());
     byte[] bytes = body.toByteArray();
     body.reset();
+    unsealedBytes = 0;
     try (var file = FileChannel.open(BlockSink.fileOf(workload, id), CREATE_NEW, WRITE)) {
       var object =
           new ObjectWriter(id, workload.getTask().getKey().toByteArray(), file)

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.deskfarm.engine.TaskException;
@@ -41,7 +40,6 @@ final class ChangeSink implements BlockSink {
   private final TaskOutput.Builder output = TaskOutput.newBuilder();
   private final StringBuilder erasedKeys = new StringBuilder();
   private @Nullable RangedPart part;
-  private LongSummaryStatistics hashes = new LongSummaryStatistics();
   private VectorChunk vectors = new VectorChunk();
 
   /**
@@ -115,9 +113,11 @@ final class ChangeSink implements BlockSink {
     }
     if (part == null) {
       part = new RangedPart(forNextFile(), change.getDefinition().getColumnsList(), places.hash());
+      if (change.getDefinition().hasClusterKey()) {
+        part.clusterBy(change.getDefinition().getClusterKey());
+      }
     }
     part.add(0, rows);
-    Arrays.stream(rows.columns().get(places.hash()).low, 0, rows.rows()).forEach(hashes);
     if (part.bytes() >= PART_BYTES) {
       endPart();
     }
@@ -162,18 +162,13 @@ final class ChangeSink implements BlockSink {
   private void endPart() throws IOException {
     if (part != null) {
       TaskOutput.Builder written = part.finish();
-      written
-          .getWrittenBuilder(0)
-          .getTableBuilder()
-          .getPartBuilder()
-          .setLeastHash(hashes.getMin())
-          .setGreatestHash(hashes.getMax());
+      TableFile.Builder kind = written.getWrittenBuilder(0).getTableBuilder();
+      kind.setPart(kind.getPart());
       output
           .addAllChunks(written.getChunksList())
           .addAllWritten(written.getWrittenList())
           .setLinesDigest(output.getLinesDigest() + written.getLinesDigest());
       part = null;
-      hashes = new LongSummaryStatistics();
     }
   }
 

@@ -16,9 +16,20 @@ final class CsvPart implements BlockSink {
     part = new PartWriter(workload);
   }
 
+  /** Before any rows, which must then all come with their hashes. */
+  void indexWith(KeyIndex keys) {
+    part.indexWith(keys);
+  }
+
   @Override
   public void add(int map, RowBlock block) throws IOException {
     csv.write(block, part);
+  }
+
+  void add(RowBlock block, long[] hashes, KeyIndex keys) throws IOException {
+    csv.spell(block);
+    keys.add(hashes, block.rows(), csv);
+    csv.writeTo(part);
   }
 
   @Override

@@ -12,6 +12,7 @@ import org.deskfarm.format.wire.Workload;
 import org.deskfarm.query.Fragments;
 import org.deskfarm.sql.block.BlockColumn;
 import org.deskfarm.sql.block.RowBlock;
+import org.jspecify.annotations.Nullable;
 
 /** A file of a published answer, with its ranges, by which later queries skip it. */
 final class RangedPart implements BlockSink {
@@ -19,6 +20,7 @@ final class RangedPart implements BlockSink {
   private final ColumnRanges ranges;
   private final int texts;
   private final int ranged;
+  private @Nullable KeyIndex keys;
   private long rows;
   private long bytes;
 
@@ -30,6 +32,12 @@ final class RangedPart implements BlockSink {
     part = new CsvPart(workload);
     ranges = new ColumnRanges(columns);
     ranged = ColumnRanges.placesIn(columns).size();
+  }
+
+  /** Before any rows: they come in the order of this key's hash, which follows their texts. */
+  void clusterBy(int key) {
+    keys = new KeyIndex(key);
+    part.indexWith(keys);
   }
 
   /** Gives the first so many columns as text, the rest as they are, and then those with ranges. */
@@ -46,7 +54,12 @@ final class RangedPart implements BlockSink {
   @Override
   public void add(int map, RowBlock block) throws IOException {
     List<BlockColumn> all = block.columns();
-    part.add(map, new RowBlock(all.subList(0, texts)));
+    var written = new RowBlock(all.subList(0, texts));
+    if (keys == null) {
+      part.add(map, written);
+    } else {
+      part.add(written, all.get(texts).low, keys);
+    }
     ranges.add(all.subList(all.size() - ranged, all.size()), 0, block.rows());
     rows += block.rows();
     bytes += all.stream().limit(texts).mapToLong(column -> column.textBytes + column.count).sum();
@@ -64,6 +77,9 @@ final class RangedPart implements BlockSink {
         .addWrittenBuilder()
         .setChunks(output.getChunksCount())
         .setSummary(FileSummary.newBuilder().setRows(rows).addAllRanges(ranges.packed()));
+    if (keys != null) {
+      output.getWrittenBuilder(0).getTableBuilder().setPart(keys.part());
+    }
     return output;
   }
 }

@@ -121,7 +121,10 @@ final class StageTask implements Passes.Work {
             sieve.of(
                 sources.size(), requireNonNull(exchange).open(source.getExchange(), from, to)));
       } else {
-        chains.add(source.getBroadcast() ? stored.whole(source) : stored.share(source, from, to));
+        chains.add(
+            source.getBroadcast()
+                ? stored.broadcast(source, from, to)
+                : stored.share(source, from, to));
         sources.add(sieve.of(sources.size(), chains.getLast()));
       }
     }

@@ -61,7 +61,22 @@ final class StoredSources {
         });
   }
 
-  /** A broadcast. */
+  /** As much of a broadcast as those splits need. */
+  SplitChain broadcast(SqlSource source, int from, int to) {
+    if (!source.getSliced()) {
+      return whole(source);
+    }
+    List<Split> slices =
+        task.getMap().getSplitsList().subList(from, to).stream()
+            .flatMap(split -> split.getMatchingList().stream())
+            .filter(rows -> rows.getStage() == source.getStage())
+            .flatMap(rows -> rows.getChunksList().stream())
+            .distinct()
+            .map(chunk -> Split.newBuilder().addChunks(chunk).setSlices(1).build())
+            .toList();
+    return new SplitChain(0, slices.size(), place -> open(source, slices.get(place)));
+  }
+
   SplitChain whole(SqlSource source) {
     List<Split> splits = new ArrayList<>();
     for (ShippedFile shipped : task.getShippedList()) {

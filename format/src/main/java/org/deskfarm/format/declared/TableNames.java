@@ -78,6 +78,10 @@ public final class TableNames {
     return "/_sync-" + letters(table) + "-";
   }
 
+  public static boolean isStaging(String path) {
+    return path.matches("/_sync(-[a-p]{16}){3}");
+  }
+
   /** For a staging folder's name, in which a digit could pass for a date. */
   public static String letters(long bits) {
     return HexFormat.of()

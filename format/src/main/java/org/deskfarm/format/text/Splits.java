@@ -103,6 +103,11 @@ public final class Splits {
   public static Stream<Chunk> read(Split split) {
     Stream<Chunk> head = split.hasHead() ? Stream.of(split.getHead()) : Stream.empty();
     Stream<Chunk> own = Stream.concat(split.getChunksList().stream(), head);
+    if (split.getMatchingCount() > 0) {
+      own =
+          Stream.concat(
+              own, split.getMatchingList().stream().flatMap(rows -> rows.getChunksList().stream()));
+    }
     if (split.hasDeadRows()) {
       return Stream.concat(own, Stream.of(split.getDeadRows().getVector()));
     }

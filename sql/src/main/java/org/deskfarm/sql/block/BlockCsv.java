@@ -10,8 +10,24 @@ public final class BlockCsv {
 
   private byte[] rows = {};
   private int length;
+  private int[] ends = {};
 
   public void write(RowBlock block, OutputStream out) throws IOException {
+    spell(block);
+    writeTo(out);
+  }
+
+  /** Where a row of the last block that was spelled ends, from that block's start. */
+  public int endOf(int row) {
+    return ends[row];
+  }
+
+  public void writeTo(OutputStream out) throws IOException {
+    out.write(rows, 0, length);
+  }
+
+  public void spell(RowBlock block) {
+    ends = ends.length < block.rows() ? new int[block.rows()] : ends;
     int most = block.columns().stream().mapToInt(each -> 2 * each.textBytes + 3 * each.count).sum();
     if (rows.length < most) {
       rows = new byte[most];
@@ -25,8 +41,8 @@ public final class BlockCsv {
         rows[length++] = ',';
       }
       rows[length - 1] = '\n';
+      ends[row] = length;
     }
-    out.write(rows, 0, length);
   }
 
   private void add(byte[] text, int from, int to) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.deskfarm.format.declared.ChangeColumns.Fate;
+import org.deskfarm.format.declared.ClusterHashes;
 import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.query.SqlText;
 
@@ -31,7 +32,7 @@ public final class ChangeQuery {
       throws IOException, InterruptedException {
     String rows = changes.select(table, describer);
     boolean sorted = table.definition().hasClusterKey() && changes.bears();
-    String order = sorted ? " ORDER BY " + (table.width() + 2) : "";
+    String order = sorted ? order(table) : "";
     ErasedKeys barring = sorted && changes.bringsKeys(table) ? beside.erased : ErasedKeys.NONE;
     if (!changes.kills()) {
       return born(table, "(" + rows + ")", "", barring, sorted)
@@ -52,6 +53,16 @@ public final class ChangeQuery {
             order);
   }
 
+  /**
+   * Columns tend to be declared from the whole to the part, as a policy and then a claim. So a
+   * key's rows follow the next column, which packs them better and lets a combiner fold a busy
+   * key's.
+   */
+  private static String order(ChangedTable table) {
+    int next = table.definition().getClusterKey() + 1;
+    return " ORDER BY " + (table.width() + 2) + (next < table.width() ? ", " + (next + 1) : "");
+  }
+
   private static String born(
       ChangedTable table, String rows, String more, ErasedKeys erased, boolean sorted) {
     String key = ChangedTable.item(table.definition().getClusterKey());
@@ -62,7 +73,7 @@ public final class ChangeQuery {
             IntStream.rangeClosed(0, table.width())
                 .mapToObj(ChangedTable::item)
                 .collect(joining(", ")),
-            sorted ? ChangedTable.hash(key) : "0::BIGINT",
+            sorted ? ClusterHashes.inSql(key) : "0::BIGINT",
             bars
                 ? "CASE WHEN erased.hash IS NULL THEN %s ELSE %s END"
                     .formatted(fate, fate(table, Fate.BARRED, Fate.REFUSED))
@@ -99,7 +110,7 @@ public final class ChangeQuery {
     """
         .formatted(
             String.join(", ", table.newRow(List.of(), List.of())),
-            sorted ? ChangedTable.hash("part") : "0::BIGINT",
+            sorted ? ClusterHashes.inSql("part") : "0::BIGINT",
             dying,
             TableNames.LINE_BITS,
             (1L << TableNames.LINE_BITS) - 1,

@@ -15,9 +15,6 @@ import org.deskfarm.sql.plan.RefusedStatementException;
 
 /** A table, as the queries that change it spell it. */
 public record ChangedTable(String path, TableDefinition definition) {
-  /** Hashes lie from 0 up to this. */
-  public static final long HASHES = 1L << 60;
-
   /** A column that can't be read, so that nothing takes in the hidden ones unawares. */
   public static final String WHOLE_ROW = "whole row";
 
@@ -28,12 +25,10 @@ public record ChangedTable(String path, TableDefinition definition) {
     return path + " (to be changed)";
   }
 
-  /** It is stored, so unlike DuckDB's own it may never change. */
-  static String hash(String key) {
-    return "coalesce(('0x' || left(md5(%s::VARCHAR), 15))::BIGINT, 0)".formatted(key);
-  }
-
-  /** The next 60 bits of the same digest. With the hash, they stand for a key that was erased. */
+  /**
+   * The 60 bits that follow a key's hash in its digest. With the hash, they stand for a key that
+   * was erased.
+   */
   static String rest(String key) {
     return "('0x' || substr(md5(%s::VARCHAR), 16, 15))::BIGINT".formatted(key);
   }

@@ -3,6 +3,7 @@ package org.deskfarm.sql.change;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import org.deskfarm.format.declared.ClusterHashes;
 import org.deskfarm.format.declared.TableNames;
 
 /**
@@ -75,9 +76,9 @@ public sealed interface Compaction extends RowChanges {
                   kills()
                       ? "CASE WHEN %s THEN %s END".formatted(isIn(staying), TableNames.ROW)
                       : ChangedTable.NO_NUMBER),
-              to - from == ChangedTable.HASHES
+              to - from == ClusterHashes.COUNT
                   ? "true"
-                  : "%s BETWEEN %d AND %d".formatted(ChangedTable.hash(key), from, to - 1));
+                  : "%s BETWEEN %d AND %d".formatted(ClusterHashes.inSql(key), from, to - 1));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.deskfarm.sql.change;
 
+import org.deskfarm.format.declared.ClusterHashes;
 import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.query.SqlText;
@@ -22,7 +23,7 @@ public record ErasedKeys(String query) {
   public static ErasedKeys listedIn(String path, ChangedTable table) {
     return new ErasedKeys(
         "SELECT DISTINCT %s AS hash, %s AS rest FROM (%s) WHERE key IS NOT NULL"
-            .formatted(ChangedTable.hash("key"), ChangedTable.rest("key"), keys(path, table)));
+            .formatted(ClusterHashes.inSql("key"), ChangedTable.rest("key"), keys(path, table)));
   }
 
   /** A query of one such value that the key's type would change or refuse, if there is any. */
@@ -62,6 +63,6 @@ public record ErasedKeys(String query) {
   /** What follows a JOIN, to give them the alias "erased". */
   String matching(String key) {
     return "(%s) AS erased ON erased.hash = %s AND erased.rest = %s"
-        .formatted(query, ChangedTable.hash(key), ChangedTable.rest(key));
+        .formatted(query, ClusterHashes.inSql(key), ChangedTable.rest(key));
   }
 }

@@ -1,23 +1,30 @@
 package org.deskfarm.sql.plan;
 
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.deskfarm.format.declared.ClusterHashes;
 import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.schema.Doubt;
 import org.deskfarm.format.schema.FolderColumns;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.text.ColumnReading;
+import org.deskfarm.format.wire.Clustering;
 import org.deskfarm.format.wire.ColumnDoubt.Allowed;
 import org.deskfarm.format.wire.ColumnList;
 import org.deskfarm.format.wire.ColumnType;
+import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.TableHeader;
+import org.deskfarm.format.wire.TablePart;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.format.wire.TypedColumn;
 import org.deskfarm.query.SqlTypes;
@@ -90,7 +97,40 @@ public final class QueryTables {
       throw new RefusedStatementException(path + " has no columns that a query can read.");
     }
     TypeOrigins.note(schema, table);
+    clustering(schema).ifPresent(table::setClustering);
     return table.addAllHeaders(headers(schema)).build();
+  }
+
+  private static Optional<Clustering> clustering(TableSchema schema) {
+    Set<Integer> keys = new HashSet<>();
+    long[] bytes = new long[Long.SIZE];
+    int densest = 0;
+    for (TableSchema.TableFile each : schema.files()) {
+      Manifest file = each.file().getManifest();
+      TablePart part = file.getTable().getPart();
+      if (file.getSize() == 0) {
+        continue;
+      } else if (!part.hasKey()) {
+        return Optional.empty();
+      }
+      int field = each.fields().get(part.getKey());
+      TypedColumn own = each.own().getColumns(part.getKey());
+      if (!ClusterHashes.followsEquality(own.getType())
+          || !SqlTypes.of(own).equals(SqlTypes.of(schema.fields().get(field).column()))) {
+        return Optional.empty();
+      }
+      keys.add(field);
+      int density = ClusterHashes.density(part, file.getSize());
+      bytes[density] += file.getSize();
+      densest = Math.max(densest, density);
+    }
+    return keys.size() != 1
+        ? Optional.empty()
+        : Optional.of(
+            Clustering.newBuilder()
+                .setKey(schema.fields().get(keys.iterator().next()).column().getName())
+                .addAllBytesByDensity(Arrays.stream(bytes, 0, densest + 1).boxed().toList())
+                .build());
   }
 
   /** SQL ignores case, so either spelling would give the first of dx and Dx. */

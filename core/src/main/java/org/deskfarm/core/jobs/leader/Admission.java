@@ -447,7 +447,7 @@ public final class Admission {
   }
 
   private static void checkOptions(SubmitJob job) {
-    if (job.getProgram().hasStage()) {
+    if (job.getProgram().hasStage() || job.getSlicedCount() > 0) {
       throw new Refused(Reason.INVALID, "only the coordinator starts the stages of a query");
     } else if (job.getSkippedCount() > job.getProgram().getQuery().getTablesCount()) {
       throw new Refused(Reason.INVALID, "only a query's tables can have chunks skipped");

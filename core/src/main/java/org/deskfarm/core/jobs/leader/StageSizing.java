@@ -48,7 +48,7 @@ final class StageSizing {
     SubmitJob asked = query.spec();
     long broadcast =
         StageSources.of(program)
-            .filter(SqlSource::getBroadcast)
+            .filter(StageSources::isShipped)
             .mapToLong(source -> query.files(source).chunks())
             .sum();
     if (broadcast > MOST_BROADCAST_CHUNKS

@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.PartVectors;
 import org.deskfarm.format.wire.QueryStatus;
 import org.deskfarm.format.wire.TableChange;
 import org.deskfarm.format.wire.TableFile;
+import org.deskfarm.format.wire.TablePart;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TypedColumn;
 import org.deskfarm.format.wire.Winner;
@@ -71,19 +72,24 @@ final class ChangeOutput {
   }
 
   private static boolean describesItsChunks(TaskOutput output) {
-    for (WrittenFile file : output.getWrittenList()) {
-      PartVectors vectors = file.getTable().getVectors();
-      if ((file.getTable().hasPart() || file.getTable().hasErasedKeys())
-          ? file.getChunks() < 1
-          : !file.getTable().hasVectors()
-              || file.getChunks() != 1
-              || vectors.getDeadCount() != vectors.getPartsCount()
-              || vectors.getDigestsCount() != vectors.getPartsCount()) {
-        return false;
-      }
-    }
-    return output.getWrittenList().stream().mapToLong(WrittenFile::getChunks).sum()
-        == output.getChunksCount();
+    return output.getWrittenList().stream().allMatch(ChangeOutput::isWhole)
+        && output.getWrittenList().stream().mapToLong(WrittenFile::getChunks).sum()
+            == output.getChunksCount();
+  }
+
+  private static boolean isWhole(WrittenFile file) {
+    TablePart part = file.getTable().getPart();
+    PartVectors vectors = file.getTable().getVectors();
+    return switch (file.getTable().getKindCase()) {
+      case PART, ERASED_KEYS ->
+          file.getChunks() > 0
+              && (!part.hasKey() || part.getFirstHashesCount() == file.getChunks());
+      case VECTORS ->
+          file.getChunks() == 1
+              && vectors.getDeadCount() == vectors.getPartsCount()
+              && vectors.getDigestsCount() == vectors.getPartsCount();
+      default -> false;
+    };
   }
 
   /** If no row has died, the table's vectors stay as they are. */

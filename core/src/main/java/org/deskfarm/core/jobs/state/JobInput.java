@@ -12,15 +12,17 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.PackedManifest;
-import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.DeadRows;
 import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Split;
+import org.deskfarm.format.wire.SqlSource;
 import org.deskfarm.format.wire.StageProgram;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.query.StageSources;
 
@@ -49,6 +51,7 @@ public final class JobInput {
   private final long wholeFileBytes;
   private final Map<String, Integer> mapsByFile;
   private final int generators;
+  private final MatchingSlices matching;
 
   /** Of a query's stage: each map fragment's first file, and then the number of files. */
   private final int[] fragmentStarts;
@@ -86,6 +89,7 @@ public final class JobInput {
             ? Math.max(spec.getLargestSplitBytes(), files.bytes() / MOST_ASKED_SPLITS)
             : sliceBytes;
     mapsByFile = spec.getMapsByFileMap();
+    matching = new MatchingSlices(spec);
     records = spec.getProgram().getRecords();
     wholeFileBytes = spec.getWholeFileBytes();
     generators = spec.getInputsCount() == 0 ? spec.getMaps() : 0;
@@ -107,13 +111,20 @@ public final class JobInput {
     likelyFiles = new int[Math.clamp((long) STRETCHES_PER_FILE * files.count(), 1, MOST_STRETCHES)];
   }
 
-  /** A table's side files are among its files so that they are kept. */
   private boolean hasRows(int file, StageProgram stage) {
-    return !TableNames.isSideFile(files.manifest(file).inTable())
-        || (stage.getFirstFilesCount() > 0
-            && StageSources.shared(stage.getSql().getMaps(runOf(file, fragmentStarts)))
-                .filter(source -> stage.getTables(source.getTable()).getOfSideFiles())
-                .isPresent());
+    PackedManifest manifest = files.manifest(file);
+    if (manifest.inTable() == TableFile.KindCase.KIND_NOT_SET) {
+      return true;
+    }
+    SqlSource source =
+        stage.getFirstFilesCount() == 0
+            ? SqlSource.getDefaultInstance()
+            : StageSources.shared(stage.getSql().getMaps(runOf(file, fragmentStarts)))
+                .orElseThrow();
+    return StageSpecs.hasRows(
+        source.hasTable() ? stage.getTables(source.getTable()) : QueryTable.getDefaultInstance(),
+        source,
+        manifest);
   }
 
   public FileList files() {
@@ -252,8 +263,10 @@ public final class JobInput {
 
   /** For the leader alone: a task gets only its chunks' keys. */
   public ByteString fileKey(int split, long object) {
-    return Objects.requireNonNullElseGet(
-        files.deadRows().fileKey(object), () -> files.manifest(file(split)).head().getKey());
+    return Stream.of(files.deadRows().fileKey(object), matching.fileKey(object))
+        .filter(Objects::nonNull)
+        .findAny()
+        .orElseGet(() -> files.manifest(file(split)).head().getKey());
   }
 
   /** The object with the dead rows of the split's file, or 0. */
@@ -263,7 +276,7 @@ public final class JobInput {
 
   /** If so, {@link #chunks} has only the split's own, and any {@link #vector}. */
   public boolean selfContained(int split) {
-    if (generators > 0) {
+    if (generators > 0 || !matching.isEmpty()) {
       return false;
     }
     PackedManifest file = files.manifest(file(split));
@@ -300,9 +313,11 @@ public final class JobInput {
     if (dead != null) {
       head.setDeadRows(dead);
     }
-    return Splits.of(head.build(), file.chunks(), place.chunk, records)
-        .setSlice(place.slice)
-        .setSlices(place.slices);
+    Split.Builder split = Splits.of(head.build(), file.chunks(), place.chunk, records);
+    if (!matching.isEmpty() && split.getChunksCount() > 0) {
+      matching.addTo(split, runOf(place.file, fragmentStarts), place.chunk);
+    }
+    return split.setSlice(place.slice).setSlices(place.slices);
   }
 
   /** Returns how many splits the file has. */

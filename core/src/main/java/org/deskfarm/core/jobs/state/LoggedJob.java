@@ -174,6 +174,7 @@ public final class LoggedJob {
                 split -> task.getMapBuilder().addSplits(ChunkKeys.handOut(splits.describe(split))));
       }
     }
+    task.setClusteredInput(splits.files().isClustered());
     kept.instruct(task, name);
     return task.build();
   }

@@ -15,6 +15,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.format.wire.Admitted;
+import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.PlannedQuery;
@@ -22,6 +23,7 @@ import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.QueryImage;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.SlicedRows;
 import org.deskfarm.format.wire.SqlSource;
 import org.deskfarm.format.wire.StageImage;
 import org.deskfarm.format.wire.StageSize;
@@ -107,12 +109,28 @@ public final class LoggedQuery {
       FileList files = table(Objects.checkIndex(source.getTable(), spec.getInputsCount()));
       return plan().hasUnplanned() ? LatePlans.unjudged(plan(), source.getTable(), files) : files;
     }
-    long job =
-        committedJobs().stream()
-            .filter(each -> stage(each).getNumber() == source.getStage())
-            .findFirst()
-            .orElseThrow();
-    return storage.input(StageIds.outputOf(job));
+    return storage.input(StageIds.outputOf(jobOf(source.getStage())));
+  }
+
+  /** The output of a committed stage that has written slices. */
+  SlicedRows sliced(int number) {
+    List<Long> hashes = stage(jobOf(number)).getFirstHashesList();
+    List<Chunk> chunks = storage.input(StageIds.outputOf(jobOf(number))).manifest(0).chunks();
+    if (hashes.size() != chunks.size() || !hashes.stream().sorted().toList().equals(hashes)) {
+      throw new IllegalArgumentException("a stage's slices are not in the order of their hashes");
+    }
+    return SlicedRows.newBuilder()
+        .setStage(number)
+        .addAllChunks(chunks)
+        .addAllFirstHashes(hashes)
+        .build();
+  }
+
+  private long jobOf(int number) {
+    return committedJobs().stream()
+        .filter(each -> stage(each).getNumber() == number)
+        .findFirst()
+        .orElseThrow();
   }
 
   void setPriority(int priority) {
@@ -233,6 +251,9 @@ public final class LoggedQuery {
     }
     if (job.history.state() == JobState.COMMITTED && !job.publishes()) {
       StageImage.Builder stage = stage(job.id()).toBuilder().setSerialAtCommit(serial);
+      job.winners
+          .parts()
+          .forEach(part -> stage.addAllFirstHashes(part.getOutput().getFirstHashesList()));
       stages.put(job.id(), stage.setSize(StageOutputs.size(job.winners.parts())).build());
     } else {
       stages.remove(job.id());

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.format.declared.ClusterHashes;
 import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Program;
@@ -22,6 +23,7 @@ import org.deskfarm.format.wire.SqlSource;
 import org.deskfarm.format.wire.StageProgram;
 import org.deskfarm.format.wire.StageStart;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.query.StageSources;
 
 /** Makes an ordinary job of a query's stage, from the files that the query holds. */
@@ -54,7 +56,14 @@ public final class StageSpecs {
             .setPriority(whole.getPriority())
             .setMaps(start.getMaps() > 0 ? start.getMaps() : whole.getMaps())
             .setReducers(start.getReducers())
-            .addAllShipped(broadcasts(query, program));
+            .addAllShipped(broadcasts(query, program))
+            .addAllSliced(
+                StageSources.of(program)
+                    .filter(SqlSource::getSliced)
+                    .map(SqlSource::getStage)
+                    .distinct()
+                    .map(query::sliced)
+                    .toList());
     program.getMapsList().forEach(map -> spec.addSkipped(skipped(query, map)));
     if (program.getAnswer() && !whole.getOutput().isEmpty()) {
       stage.setPublishes(true);
@@ -101,7 +110,7 @@ public final class StageSpecs {
   public static List<ShippedFile> broadcasts(LoggedQuery query, SqlProgram program) {
     List<ShippedFile> shipped = new ArrayList<>();
     Set<String> names = new HashSet<>();
-    for (SqlSource source : StageSources.of(program).filter(SqlSource::getBroadcast).toList()) {
+    for (SqlSource source : StageSources.of(program).filter(StageSources::isShipped).toList()) {
       String name = StageSources.name(source);
       if (names.add(name)) {
         FileList files = query.files(source).asReadBy(query.spec().getProgram());
@@ -144,15 +153,34 @@ public final class StageSpecs {
   }
 
   private static boolean hasRows(LoggedQuery query, SqlSource source, PackedManifest file) {
-    return !TableNames.isSideFile(file.inTable())
-        || query.plan().getTables(source.getTable()).getOfSideFiles();
+    return !source.hasTable() || hasRows(query.plan().getTables(source.getTable()), source, file);
+  }
+
+  /** A table's side files are among its files only so that they are kept. */
+  static boolean hasRows(QueryTable table, SqlSource source, PackedManifest file) {
+    if (source.getLeastDensity() + source.getDensityBelow() > 0
+        && file.inTable() == TableFile.KindCase.PART) {
+      return StageSources.hasDensity(
+          source, ClusterHashes.density(file.head().getTable().getPart(), file.size()));
+    }
+    return !TableNames.isSideFile(file.inTable()) || table.getOfSideFiles();
   }
 
   /** The size of the {@link #input} that is not skipped. */
   public static long scannedBytes(LoggedQuery query, SqlProgram program) {
-    long skipped =
-        program.getMapsList().stream().mapToLong(map -> skipped(query, map).getBytes()).sum();
-    return Math.max(0, input(query, program).asReadBy(query.spec().getProgram()).bytes() - skipped);
+    long bytes = 0;
+    for (SqlFragment map : program.getMapsList()) {
+      long all = shared(query, map).asReadBy(query.spec().getProgram()).bytes();
+      double parts =
+          StageSources.shared(map)
+              .filter(SqlSource::hasTable)
+              .map(
+                  source ->
+                      StageSources.shareOfParts(query.plan().getTables(source.getTable()), source))
+              .orElse(1.0);
+      bytes += (long) (parts * Math.max(0, all - skipped(query, map).getBytes()));
+    }
+    return bytes;
   }
 
   private static SkippedChunks skipped(LoggedQuery query, SqlFragment map) {

@@ -44,6 +44,7 @@ public final class FileList {
   private final boolean unpacked;
 
   private @Nullable DeadRowIndex deadRows;
+  private @Nullable Boolean clustered;
 
   private FileList(FileList stored) {
     names = stored.names;
@@ -111,6 +112,21 @@ public final class FileList {
     return deadRows().isEmpty()
         ? 0
         : deadRows().objectOf(folderOf(file), names[file], manifest(file));
+  }
+
+  /** Whether most of its bytes are in parts of clustered tables. */
+  public boolean isClustered() {
+    if (clustered == null) {
+      long inParts =
+          Arrays.stream(files)
+              .map(Inode::packed)
+              .filter(file -> file.inTable() == TableFile.KindCase.PART)
+              .filter(part -> part.head().getTable().getPart().hasKey())
+              .mapToLong(PackedManifest::size)
+              .sum();
+      clustered = inParts > 0 && inParts > bytes() / 2;
+    }
+    return clustered;
   }
 
   /** The path of a declared table that it has, if it has any. */
