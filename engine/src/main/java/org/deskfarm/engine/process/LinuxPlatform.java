@@ -20,12 +20,15 @@ import java.util.OptionalLong;
 import java.util.StringTokenizer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.deskfarm.format.object.ExtentFiles;
 
 /** Reads /proc, and calls the C library. */
 final class LinuxPlatform implements Platform {
   private static final int READ_ONLY_CLOSE_ON_EXEC = 0x80000;
+  private static final int FADV_WILLNEED = 3;
   private static final int FADV_DONTNEED = 4;
   private static final int PR_SET_DUMPABLE = 4;
   private static final int PR_SET_CHILD_SUBREAPER = 36;
@@ -106,6 +109,22 @@ final class LinuxPlatform implements Platform {
 
   @Override
   public void uncache(Path file) {
+    withDescriptor(file, open -> CLibrary.call(CLibrary.FADVISE, open, 0, 0, FADV_DONTNEED));
+  }
+
+  @Override
+  public void prefetch(Path file, long position, long length) {
+    withDescriptor(
+        file,
+        open -> {
+          for (long done = 0; done < length; done += ExtentFiles.MOST_CACHED_AT_ONCE) {
+            long step = Math.min(ExtentFiles.MOST_CACHED_AT_ONCE, length - done);
+            CLibrary.call(CLibrary.FADVISE, open, position + done, step, FADV_WILLNEED);
+          }
+        });
+  }
+
+  private static void withDescriptor(Path file, IntConsumer action) {
     try (Arena arena = Arena.ofConfined()) {
       int descriptor =
           CLibrary.call(
@@ -113,7 +132,7 @@ final class LinuxPlatform implements Platform {
               arena.allocateFrom(file.toString()).address(),
               READ_ONLY_CLOSE_ON_EXEC);
       if (descriptor >= 0) {
-        CLibrary.call(CLibrary.FADVISE, descriptor, 0, 0, FADV_DONTNEED);
+        action.accept(descriptor);
         CLibrary.call(CLibrary.CLOSE, descriptor);
       }
     }

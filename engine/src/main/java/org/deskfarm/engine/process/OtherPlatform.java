@@ -67,6 +67,9 @@ final class OtherPlatform implements Platform {
   public void uncache(Path file) {}
 
   @Override
+  public void prefetch(Path file, long position, long length) {}
+
+  @Override
   public List<String> jvmFlags() {
     // Without it, Java on Windows passes on a script's arguments with their quotes unescaped.
     return List.of("-Djdk.lang.Process.allowAmbiguousCommands=false");

@@ -83,6 +83,9 @@ public interface Platform {
    */
   void uncache(Path file);
 
+  /** A hint that these bytes will be read soon. It doesn't wait for them. */
+  void prefetch(Path file, long position, long length);
+
   /** Flags that make a worker's JVM faster here. */
   List<String> jvmFlags();
 

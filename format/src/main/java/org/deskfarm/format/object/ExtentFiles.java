@@ -20,7 +20,7 @@ public final class ExtentFiles implements Closeable {
   private static final int MOST_OPEN = 512;
 
   /** Linux cuts a request to fetch bytes short, at the disk's largest transfer. */
-  private static final int MOST_CACHED_AT_ONCE = 1 << 20;
+  public static final int MOST_CACHED_AT_ONCE = 1 << 20;
 
   private static final int MOST_READ_WHOLE = 32 << 10;
 
@@ -95,7 +95,8 @@ public final class ExtentFiles implements Closeable {
     return count;
   }
 
-  private synchronized boolean isCached(Extent extent) throws IOException {
+  /** Whether the system has all of it in memory. */
+  public synchronized boolean isCached(Extent extent) throws IOException {
     FileChannel file = file(extent);
     try (Arena arena = Arena.ofConfined()) {
       return extent.getPosition() + extent.getLength() <= file.size()

@@ -2,7 +2,9 @@ package org.deskfarm.format.object;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.object.GroupLayout.Stripe;
@@ -20,17 +22,19 @@ final class GroupReader {
     void read(Stripe stripe, byte[] into) throws IOException;
   }
 
-  private final GroupLayout layout;
+  final GroupLayout layout;
+  private final IntConsumer readsOn;
   private final Frames frames;
   private final Part[] parts;
   private int table;
 
-  GroupReader(GroupLayout layout, Frames frames) {
+  GroupReader(GroupLayout layout, Frames frames, IntConsumer readsOn) {
+    this.readsOn = readsOn;
     this.layout = layout;
     this.frames = frames;
     parts = new Part[layout.lengths.length];
     for (int part = 0; part < parts.length; part++) {
-      parts[part] = new Part(layout.stripes.get(part), layout.lengths[part]);
+      parts[part] = new Part(part);
     }
   }
 
@@ -57,11 +61,18 @@ final class GroupReader {
 
   /** Returns false if that was the last table. */
   boolean next() {
-    return ++table < layout.tables();
+    if (++table == layout.tables()) {
+      // Parts of one frame are read to their ends too.
+      Arrays.stream(parts)
+          .filter(part -> part.stripesRead == 1 && part.stripes.size() == 1)
+          .forEach(part -> readsOn.accept(part.number));
+    }
+    return table < layout.tables();
   }
 
   /** One part of all the tables. */
   private final class Part {
+    private final int number;
     private final List<Stripe> stripes;
     private final int[] lengths;
     private byte[] frame = {};
@@ -72,9 +83,10 @@ final class GroupReader {
     private int[] starts = {};
     private int[] checksums = {};
 
-    Part(List<Stripe> stripes, int[] lengths) {
-      this.stripes = stripes;
-      this.lengths = lengths;
+    Part(int number) {
+      this.number = number;
+      stripes = layout.stripes.get(number);
+      lengths = layout.lengths[number];
     }
 
     ByteBuffer of(int table) throws IOException {
@@ -101,6 +113,9 @@ final class GroupReader {
       if (++stripesRead <= 2) {
         long end = (stripesRead == 1 ? next : stripes.getLast()).end();
         frames.willRead(next.offset(), end - next.offset());
+        if (stripesRead == 2) {
+          readsOn.accept(number);
+        }
       }
       if (frame.length < next.length() + ColumnCodec.SLACK) {
         frame = new byte[next.length() + next.length() / 8 + ColumnCodec.SLACK];

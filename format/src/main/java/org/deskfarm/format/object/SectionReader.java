@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import javax.crypto.SecretKey;
 import org.deskfarm.format.column.MalformedException;
@@ -20,6 +23,14 @@ import org.jspecify.annotations.Nullable;
  * so thousands may be open, and it needs no closing. See {@link ExtentFiles} to read from files.
  */
 public final class SectionReader {
+  /** Stands for a section's frames that are in no group, where a part of a group's tables could. */
+  public static final int TEXT = -1;
+
+  /** Takes stretches of a source's bytes. */
+  public interface Stretches {
+    void add(long position, long length);
+  }
+
   /** After so many frames that lead to no group, the system may read ahead as it likes. */
   private static final int EXACTLY_READ_FRAMES = 4;
 
@@ -44,6 +55,8 @@ public final class SectionReader {
 
   /** Since the start, or since the last group. */
   private int framesPassed;
+
+  private IntConsumer readsOn = _ -> {};
 
   /**
    * Reads {@code section} out of consecutive sections that lie in {@code source}.
@@ -153,6 +166,35 @@ public final class SectionReader {
     return length;
   }
 
+  /** The listener hears of each part that is read beyond its start, or of {@link #TEXT}. */
+  public SectionReader tellingOfParts(IntConsumer listener) {
+    readsOn = listener;
+    return this;
+  }
+
+  /**
+   * For a reader that has yet to read: where these parts of the section's tables lie, or all of it
+   * if it doesn't begin with a group.
+   */
+  public void locate(BitSet parts, Stretches found) throws IOException {
+    long first = position;
+    // A file's first rows are a frame of their own.
+    if (nextFrame().has(Frame.DIRECTORY) || (skipFrame() && nextFrame().has(Frame.DIRECTORY))) {
+      startGroup(nextFrame());
+    }
+    if (group == null) {
+      found.add(first, end - first);
+    } else {
+      long start = position - group.layout.bytes();
+      found.add(first, start - first);
+      for (int part : parts.get(0, group.layout.stripes.size()).stream().toArray()) {
+        List<GroupLayout.Stripe> stripes = group.layout.stripes.get(part);
+        long offset = stripes.getFirst().offset();
+        found.add(start + offset, stripes.getLast().end() - offset);
+      }
+    }
+  }
+
   /** The rest of the section. */
   public byte[] readAll() throws IOException {
     byte[] all = new byte[0];
@@ -221,7 +263,7 @@ public final class SectionReader {
     } catch (MalformedException e) {
       throw malformed(e);
     }
-    group = new GroupReader(layout, new Stripes(position, frameNumber));
+    group = new GroupReader(layout, new Stripes(position, frameNumber), readsOn);
     position += layout.bytes();
     frameNumber += layout.frames();
     next = null;
@@ -340,7 +382,9 @@ public final class SectionReader {
     next = readsAhead(frame) ? Frame.parse(id, bytes, frame.totalLength()) : null;
     position += frame.totalLength();
     frameNumber++;
-    framesPassed++;
+    if (++framesPassed == EXACTLY_READ_FRAMES) {
+      readsOn.accept(TEXT);
+    }
     ended = frame.has(Frame.LAST);
   }
 

@@ -125,13 +125,18 @@ public final class Source {
     for (Extent extent : workload.getExtentsList()) {
       extents.put(ExtentFiles.idOf(extent), extent);
     }
-    return ofSplits(workload.getTask().getMap().getSplitsList(), extents);
+    List<Split> splits = workload.getTask().getMap().getSplitsList();
+    return ofSplits(splits, extents, new Lookahead(workload.getTask().getJob(), splits, extents));
   }
 
   public static List<Source> ofSplits(List<Split> splits, Map<Long, Extent> extents) {
+    return ofSplits(splits, extents, new Lookahead(0, splits, extents));
+  }
+
+  static List<Source> ofSplits(List<Split> splits, Map<Long, Extent> extents, Lookahead lookahead) {
     List<Source> sources = new ArrayList<>();
     for (Split split : splits) {
-      var stored = new StoredSplit(split, extents);
+      var stored = new StoredSplit(split, extents, lookahead, sources.size());
       TextOptions reading = split.hasReading() ? split.getReading() : null;
       var source =
           new Source(

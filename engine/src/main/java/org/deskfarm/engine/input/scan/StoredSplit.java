@@ -33,8 +33,14 @@ import org.jspecify.annotations.Nullable;
 final class StoredSplit {
   private final Split split;
   private final Map<Long, Extent> extents;
+  private final Lookahead lookahead;
 
-  StoredSplit(Split split, Map<Long, Extent> extents) {
+  /** Among its task's splits. */
+  private final int number;
+
+  StoredSplit(Split split, Map<Long, Extent> extents, Lookahead lookahead, int number) {
+    this.lookahead = lookahead;
+    this.number = number;
     this.split = split;
     this.extents = extents;
   }
@@ -53,6 +59,7 @@ final class StoredSplit {
   }
 
   Source.Span open(RecordKind kind) throws IOException {
+    lookahead.reached(number);
     if (split.getWholeFile()) {
       return Source.Span.ofWholeFile(
           split.getSlice() == 0 ? new Bodies(size()) : InputStream.nullInputStream());
@@ -210,7 +217,8 @@ final class StoredSplit {
     private SectionStream current() throws IOException {
       if (body == null || leftInChunk == 0) {
         Chunk chunk = split.getChunks(opened++);
-        SectionReader whole = section(files, chunk, Cut.BODY_SECTION);
+        SectionReader whole =
+            section(files, chunk, Cut.BODY_SECTION).tellingOfParts(lookahead::readsOn);
         body = Enclosures.text(chunk, split.getKey(), whole).asStream();
         body.skipNBytes(Enclosures.startOfText(chunk));
         leftInChunk = chunk.getLength();
