@@ -129,6 +129,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [Writers choose their own holders](shelves.md)
 - [What a map costs its peers](peer-costs.md)
 - [Serving pieces in batches](serving-pieces.md)
+- [The gathered pieces as a run's third copy](third-copy.md): it gained 4%, and lost more runs
 - [Keeping full disks useful](full-disks.md)
 - [Depots list their runs, in place of the leader's feed](depots-list-runs.md)
 - [Holders that replace each other in a storm](healing-shelves.md): it won in the model, and stalled a real job

@@ -69,3 +69,27 @@ socket (15%) and the two files (26%). All the Java code, copying and waking that
 for replacing the code that tells a frozen PC from a slow one.
 
 **Writing one holder's copy past the page cache.** It would save 2% of the peers' time. But homes read from both depots of a pair, and reading only one would double that one's port.
+
+## What a request costs on real machines
+
+Ten of the Fleet's peers were profiled again through calm jobs. **The cipher had 2% of their samples, all copying in user space 5%, and the kernel's files and sockets 21%.** Java code had 42%, switching threads 13%, and the compiler 7%.
+Two cores there serve ten peers, two workers and a tunnel, so each thread that wakes finds the caches cold. An idle peer's heartbeat and four ticks cost 3 ms.
+A depot paid 4.5 s for bytes that cost 1.7 s in a loop on one machine.
+
+So the number of messages counts, and their size hardly does. A home asked each of 24 pairs for a list and for pieces in each of 23 rounds, which makes 220,000 requests in a job.
+
+| Change | What it does on the Fleet, by arithmetic |
+|---|---|
+| A round waits for 1 MB for each list, and not 256 kB. Near the end it has twice what is still to come | 8 rounds in place of 23 |
+| Pieces move in frames of 512 kB, and a reader on a quick link wakes once for each | A tenth fewer switches in the loop below |
+| While maps run, a list's keeper gets 5 s and not 1 | In a cold job over 200 such requests took more than 1.5 s, behind handshakes. Each made its reader connect to the other keeper too |
+
+These were tried in a loop of four processes that store and gather runs of 2.7 MB, over a loopback paced to 1.5 Gb/s, beside two busy processes. Cells are CPU s for each GB of runs, of all four.
+
+| Tried | Before | After | Verdict |
+|---|---|---|---|
+| The network thread joins TLS records into whole frames, which holders write with no further copy | 15.1, 15.8 | 14.5, 15.7 | Within the noise. Dropped |
+| Pieces go to the disk's cache, and not to `/dev/shm`; unpaced | 10.8, 11.4 | 10.8, 10.7 | Likewise |
+| The optimising compiler | 15.1 | 21.4 | It doesn't repay itself within a gigabyte |
+
+**Not built: small pages inside the leader's word to readers,** which would end the requests for lists. It might save 1% of the Fleet's job. But the leader's bytes would again grow with runs times readers, and no small test would use the keepers.

@@ -56,7 +56,7 @@ One build after the other, on the same 100 machines.
 | 30% crash: s; maps run again | 34.9; 44 | 32.9; 151 |
 | Storm 2, likewise | 84.6; 850 | 71.1; 847 |
 
-**A wrong guess, and the model's too:** that the Fleet's cores go on bytes. [They go on messages](waking-less.md). With one depot for each run, a home reads from both depots of a pair, so it made twice as many requests, of half the size.
+**A wrong guess, and the model's too:** that the Fleet's cores go on bytes. [They go on messages](serving-pieces.md#what-a-request-costs-on-real-machines). With one depot for each run, a home reads from both depots of a pair, so it made twice as many requests, of half the size.
 That probably undid much of the gain, but it was not measured by itself.
 
 ## What would change the choice
