@@ -85,7 +85,7 @@ column apart, so that unread ones need not be decrypted (reading and decrypting 
 - A table has up to 256 KiB of text, at least 64 rows and at least two columns.
 - Its rows follow RFC 4180 strictly, with one delimiter (comma, semicolon, tab or bar), one number of fields and one line end (LF or CRLF). It ends before a row that is different or blank, and a frame of plain text follows.
 - A file's first frame is always text, so a file under 256 KiB has no table.
-- A chunk's first table is kept only if it is smaller than zstd makes the same rows. After three frames in a row with no table, the rest of the chunk is text.
+- A chunk's first table is kept only if it is under one and a half times what zstd makes of the same rows. At first it had to be smaller. After three frames in a row with no table, the rest of the chunk is text.
 
 A job uses a table as such if it would have split its text in the same way: it reads UTF-8, is at the start of a row, and its header has that delimiter and that many fields. No row may be a repeated header or have stray quotes. Otherwise it reads the text.
 

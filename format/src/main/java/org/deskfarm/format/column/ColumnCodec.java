@@ -46,6 +46,11 @@ public final class ColumnCodec {
     }
     valuesUntilTrial -= count;
     int width = coded.apply(transform, values, count);
+    if (width > Bits.WIDEST && transform == Transform.RISING) {
+      // The sample only rose, and one fall would give every value 64 bits.
+      choose(values, count);
+      width = coded.apply(transform, values, count);
+    }
     boolean own = ownLengths && width <= Bits.WIDEST;
     int baseLength = Math.ceilDiv(Bits.length(Transform.zigzag(coded.base)), Byte.SIZE);
 

@@ -15,6 +15,9 @@ final class Body {
   /** After so many frames in a row with no table, the rest of the chunk is taken to have none. */
   private static final int MOST_MISSES = 3;
 
+  /** A table is read several times as quickly as text, so it may be so many times as large. */
+  private static final double WORTH_OF_TABLE = 1.5;
+
   private final byte[] bytes;
   private final int length;
   private final ObjectWriter out;
@@ -47,7 +50,9 @@ final class Body {
       int taken = tables.encode(bytes, at, Math.min(Table.MOST_TEXT_BYTES, length - at));
       // Rows that repeat each other can suit zstd better, so it has a try at the first table.
       if (taken > 0
-          && tables.size() < (hasTables ? taken : ObjectWriter.compressedSize(bytes, at, taken))) {
+          && tables.size() < taken
+          && (hasTables
+              || tables.size() < WORTH_OF_TABLE * ObjectWriter.compressedSize(bytes, at, taken))) {
         out.writeTable(tables.bytes(), tables.size(), taken);
         at += taken;
         hasTables = true;
