@@ -93,7 +93,8 @@ final class WindowCutter {
   private Relation inLanes(Relation rows, List<SortKey> order, List<NamedCall> calls)
       throws UncommittedException {
     PlanColumn place = chain.column(Kind.BLOB);
-    PlanColumn lane = chain.column(Kind.BIGINT);
+    // DuckDB sorts by it too, and is much slower once a key has over 32 bytes.
+    PlanColumn lane = chain.column(Kind.INTEGER);
     boolean peersStayTogether =
         calls.stream().anyMatch(each -> LaneWindows.goesByPeers(each.call()));
     String key =
@@ -106,7 +107,10 @@ final class WindowCutter {
                 place,
                 SelectText.mayBeIn(shortened(partition()), lanes.whole())
                     .between("if(", ", " + key + ", ''::BLOB)"))
-            .with(lane, SelectText.rangeIn(ExpressionPrinter.name(place), lanes.whole()));
+            .with(
+                lane,
+                SelectText.rangeIn(ExpressionPrinter.name(place), lanes.whole())
+                    .between("CAST(", " AS INTEGER)"));
     var windows = new LaneWindows(chain, keys, lane, place, calls);
     Relation summed =
         AggregateCutter.totals(

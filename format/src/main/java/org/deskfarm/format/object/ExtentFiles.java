@@ -62,7 +62,7 @@ public final class ExtentFiles implements Closeable {
           @Override
           public void willRead(long position, long length) throws IOException {
             if (!checked) {
-              cached = isCached(extent);
+              cached = extent.getLength() <= MOST_READ_WHOLE || isCached(extent);
               checked = true;
             }
             if (!cached) {

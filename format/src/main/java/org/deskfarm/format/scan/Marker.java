@@ -24,12 +24,12 @@ public final class Marker {
   private final long delimiters;
   private final long quotes;
 
-  private final long[] bitsOfWords = new long[BLOCK / Long.BYTES];
+  private long[] bitsOfWords = {};
 
   /** One bit for each byte of a block. */
   private final byte[] bits = new byte[BLOCK / Byte.SIZE];
 
-  private int[] marks = new int[2 * BLOCK];
+  private int[] marks = new int[2];
 
   private Marker(int delimiter, int quote) {
     delimiters = Words.repeat(delimiter);
@@ -53,11 +53,15 @@ public final class Marker {
     marks[0] = from - 1;
     int count = 1;
     for (int block = from; block < to; block += BLOCK) {
-      if (marks.length - count <= BLOCK + UNROLLED) {
-        marks = Arrays.copyOf(marks, 2 * marks.length);
-      }
       int groups = Math.ceilDiv(Math.min(BLOCK, to - block), GROUP);
       int words = groups * (GROUP / Long.BYTES);
+      // They grow as they are needed, since each small file has a marker of its own.
+      if (marks.length - count <= groups * GROUP + UNROLLED) {
+        marks = Arrays.copyOf(marks, 2 * (count + groups * GROUP + UNROLLED));
+      }
+      if (bitsOfWords.length < words) {
+        bitsOfWords = new long[words];
+      }
       classify(bytes, block, words);
       pack(words);
       count = list(block, groups, count);

@@ -1,9 +1,11 @@
 package org.deskfarm.format.column;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.stream.LongStream;
+
 import java.nio.ByteBuffer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
 class FallingRunTest {
   @Test
   void aRunThatRisesAtFirstAndFallsLaterStaysSmall() {

@@ -16,6 +16,7 @@ import org.deskfarm.format.scan.Words;
 import org.deskfarm.sql.block.BlockColumn;
 import org.deskfarm.sql.block.BlockColumn.Layout;
 import org.deskfarm.sql.block.RowBlock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies rows between blocks and DuckDB's chunks. Each vector is copied whole and the loops run
@@ -35,10 +36,15 @@ final class DuckDbVectors {
   /** In place of a field of a STRUCT that is NULL. */
   private static final int ABSENT = -1;
 
+  private static final int[] ALL_ROWS = IntStream.range(0, RowBlock.MOST_ROWS).toArray();
+
   private final DuckDbLibrary library;
   private byte[] raw = {};
   private long[] pairs = {};
   private long bytesLeft;
+
+  /** The places that are being read, if they are all of a chunk's in their order. */
+  private int @Nullable [] whole;
 
   DuckDbVectors(DuckDbLibrary library) {
     this.library = library;
@@ -48,7 +54,11 @@ final class DuckDbVectors {
   void read(long chunk, RowBlock block, Consumer<RowBlock> sink) {
     int size = (int) library.call("data_chunk_get_size", chunk);
     for (int from = 0, step = size; from < size; ) {
-      int[] rows = IntStream.range(from, Math.min(size, from + step)).toArray();
+      int[] rows =
+          step == size && size <= ALL_ROWS.length
+              ? Arrays.copyOf(ALL_ROWS, size)
+              : IntStream.range(from, Math.min(size, from + step)).toArray();
+      whole = rows.length == size ? rows : null;
       bytesLeft = rows.length == 1 ? Long.MAX_VALUE : RowBlock.USUAL_BYTES;
       for (int place = 0; place < block.columns().size() && bytesLeft >= 0; place++) {
         read(
@@ -74,9 +84,19 @@ final class DuckDbVectors {
     return bytesLeft >= 0;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void read(long vector, int size, int[] places, BlockColumn into) {
     into.resize(places.length);
     long validity = library.call("vector_get_validity", vector);
+    if (places == whole
+        && validity == 0
+        && into.layout == Layout.NARROW
+        && into.width == Long.BYTES) {
+      MemorySegment.copy(
+          MEMORY, JAVA_LONG, library.call("vector_get_data", vector), into.low, 0, size);
+      Arrays.fill(into.nulls, 0, size, 0);
+      return;
+    }
     BitSet valid =
         validity == 0
             ? null

@@ -27,6 +27,7 @@ final class TextColumnFeed {
   private final TypedColumn type;
   private final TypedValue value;
   private final boolean fromQuery;
+  private final boolean bigint;
   private final Map<String, DateCache> daysByLayout = new HashMap<>();
   private long[] converted = {};
 
@@ -37,12 +38,18 @@ final class TextColumnFeed {
     this.reader = reader;
     this.target = target;
     type = target.type;
+    bigint = type.getType() == ColumnType.BIGINT;
     value = reader.typedValue(target.place);
     fromQuery = reader.options.getOutput().getFromQuery();
   }
 
   /** That of the reader's current row. */
   void addField() {
+    long whole = bigint ? reader.plainWhole(target.place) : Digits.NOT_PLAIN;
+    if (whole != Digits.NOT_PLAIN) {
+      target.add(whole);
+      return;
+    }
     add(reader.field(target.place), reader.isEmptyText(target.place), reader.window.ascii);
   }
 

@@ -255,13 +255,18 @@ public final class RowReader extends RecordReader implements RowInput {
   @Override
   public long getLong(Column column) {
     int field = places.of(column);
-    long value = Digits.NOT_PLAIN;
-    if (field < splitter.fields() && nullWords.areNone()) {
-      int quotes = splitter.quotes(field);
-      value =
-          Digits.number(window.bytes, splitter.start(field) + quotes, splitter.end(field) - quotes);
-    }
+    long value = plainWhole(field);
     return value != Digits.NOT_PLAIN ? value : numbers.toLong(column, field(field));
+  }
+
+  /** The field at a place, if it is nothing but a short whole number; or else NOT_PLAIN. */
+  public long plainWhole(int field) {
+    if (field >= splitter.fields() || !nullWords.areNone()) {
+      return Digits.NOT_PLAIN;
+    }
+    int quotes = splitter.quotes(field);
+    return Digits.number(
+        window.bytes, splitter.start(field) + quotes, splitter.end(field) - quotes);
   }
 
   @Override

@@ -8,7 +8,7 @@ import org.deskfarm.format.scan.Digits;
  */
 public final class DateCache {
   private static final int ENTRY = 4;
-  private static final int FIRST_BITS = 9;
+  private static final int FIRST_BITS = 3;
   private static final int MOST_BITS = 17;
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
 
