@@ -61,7 +61,7 @@ public final class ChunkKeys {
     return chunks.stream().map(chunk -> withKey(chunk, fileKey)).toList();
   }
 
-  private static Chunk withKey(Chunk chunk, ByteString fileKey) {
+  public static Chunk withKey(Chunk chunk, ByteString fileKey) {
     if (fileKey.isEmpty()) {
       return chunk;
     }

@@ -142,16 +142,20 @@ public final class SplitIndex {
     stale &= cursor > 0;
     long work = 0;
     long most = (long) SKIPS_PER_LOOKUP * (complete() ? Math.min(budget, RESURVEY_BUDGET) : budget);
-    for (; cursor < blocks * blockSize && work < most; cursor++) {
-      int split = (int) (cursor / blockSize * stride % blocks) * blockSize + cursor % blockSize;
-      work++;
-      if (split < entries.length && backlog.pending(split) != 0) {
-        enter(split, next);
-        work += SKIPS_PER_LOOKUP * (reach(split) > 0 ? 1L : LOOKUPS_PER_GROUP);
-      } else if (split < entries.length) {
-        uncount(split);
-        stranded.clear(split);
+    while (cursor < blocks * blockSize && work < most) {
+      int first = (int) (cursor / blockSize * stride % blocks) * blockSize;
+      int end = Math.min(first + blockSize, entries.length);
+      int split = first + cursor % blockSize;
+      for (; split < end && work < most; split++, work++) {
+        if (backlog.pending(split) != 0) {
+          enter(split, next);
+          work += SKIPS_PER_LOOKUP * (reach(split) > 0 ? 1L : LOOKUPS_PER_GROUP);
+        } else {
+          uncount(split);
+          stranded.clear(split);
+        }
       }
+      cursor += (split < end ? split - first : blockSize) - cursor % blockSize;
     }
     next.sorted.clear();
     if (cursor == blocks * blockSize) {
@@ -318,10 +322,7 @@ public final class SplitIndex {
     for (int i = 0, count = holders.size(); i < count; i++) {
       reach |= zones.bit(holders.get(i).floor());
     }
-    note(
-        split,
-        reach,
-        (reach != 0 && job.splits.selfContained(split) && canReadVector(split)) || readable(split));
+    note(split, reach, (reach != 0 && job.splits.likelyReadsOneObject(split)) || readable(split));
     return reach(split);
   }
 

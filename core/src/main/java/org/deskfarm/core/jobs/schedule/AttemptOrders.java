@@ -127,12 +127,8 @@ final class AttemptOrders {
   private List<Long> input(TaskName map) {
     Set<Long> objects = new LinkedHashSet<>();
     for (int split : map.getSplitsList()) {
-      if (job.splits.selfContained(split)) {
+      if (job.splits.likelyReadsOneObject(split)) {
         objects.add(job.splits.likelyObject(split));
-        long vector = job.splits.vector(split);
-        if (vector != 0) {
-          objects.add(vector);
-        }
         continue;
       }
       for (Chunk chunk : job.splits.chunks(split)) {

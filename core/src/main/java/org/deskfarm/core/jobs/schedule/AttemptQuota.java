@@ -14,6 +14,9 @@ final class AttemptQuota {
   private static final int SHORT_ATTEMPTS_PER_SLOT = 5;
   private static final int LARGE_MAPS_PER_SLOT = 2;
 
+  /** One that has been ordered can't move to a peer that turns out to have time for it. */
+  private static final int LONG_REDUCES_PER_SLOT = 2;
+
   /** Very short maps go on through a pause this long in their holders' syncs. */
   private static final long BRIDGED_MILLIS = 1_200;
 
@@ -41,6 +44,15 @@ final class AttemptQuota {
     int room = (reducing ? SHORT_ATTEMPTS_PER_SLOT : mapsPerSlot()) * worker.slots();
     return (worker.attempts.size() >= room && counted(worker, reducing).count() >= room)
         || (!reducing && isBehindWithStoring(worker));
+  }
+
+  /** Whether each slot has a long reduce to run, and another that fetches meanwhile. */
+  boolean hasEnoughLongReduces(WorkerState worker) {
+    int reduces = 0;
+    for (Attempt each : worker.attempts) {
+      reduces += each.job == job && each.task.hasRange() && each.stage != Stage.STORING ? 1 : 0;
+    }
+    return reduces >= LONG_REDUCES_PER_SLOT * worker.slots();
   }
 
   /** Behind a full uplink it would go on taking splits that their other holders could store. */

@@ -114,8 +114,12 @@ final class MapPlanner {
   /** A map of splits that the peer holds, unless others must go first to keep the trunk busy. */
   @Nullable TaskName local(WorkerState worker, Backlog backlog) {
     ZoneOutlook outlook = outlook(worker, backlog, 0, Reason.OWN_FIRST);
-
-    var offers = search.held(worker, outlook, backlog);
+    var offers =
+        search.held(
+            worker,
+            outlook,
+            backlog,
+            offer -> topsUp() ? 1 : fewestSplits(room(offer, worker, outlook, backlog), backlog));
     if (crossings.hasRoom(zones.of(worker))) {
       boolean exports = !offers.isEmpty() && offers.firstKey().reason().exports();
       TaskName urgent = urgent(worker, backlog, exports);
@@ -123,10 +127,15 @@ final class MapPlanner {
         return urgent;
       }
     }
-    if (index.complete() && !offers.isEmpty()) {
+    if (topsUp() && !offers.isEmpty()) {
       topUp(offers.firstKey(), offers.firstEntry().getValue(), worker, outlook, backlog);
     }
     return best(offers, worker, outlook, backlog);
+  }
+
+  /** Far from the end a peer's splits keep changing their kind, and it can wait for more of one. */
+  private boolean topsUp() {
+    return index.complete() && (!farFromItsEnd || job.spec.getMaps() > 0);
   }
 
   /** What a peer holds may be too little for a map, or for the size that the job asked for. */
@@ -136,8 +145,7 @@ final class MapPlanner {
     long wanted =
         job.spec.getMaps() > 0 ? usual : Math.min(usual, sizer.leastBytes(backlog)) / TOP_UP_PART;
     long lacking = wanted / backlog.meanWeight() - held.size();
-    // Far from the end its splits keep changing their kind, and it can wait for more of one.
-    if (lacking <= 0 || (farFromItsEnd && job.spec.getMaps() == 0)) {
+    if (lacking <= 0) {
       return;
     }
     IntSet own = new IntOpenHashSet(held);
@@ -328,7 +336,7 @@ final class MapPlanner {
       MapOffer offer = entry.getKey();
       long room = room(offer, worker, outlook, backlog);
       IntList candidates = entry.getValue();
-      if (candidates.size() < worthStarting(room, backlog) / backlog.meanWeight()) {
+      if (candidates.size() < fewestSplits(room, backlog)) {
         continue;
       }
       int tries =
@@ -358,6 +366,10 @@ final class MapPlanner {
       }
     }
     return null;
+  }
+
+  private long fewestSplits(long room, Backlog backlog) {
+    return worthStarting(room, backlog) / backlog.meanWeight();
   }
 
   /** While more such splits may yet be found, a small map would only be one more map. */

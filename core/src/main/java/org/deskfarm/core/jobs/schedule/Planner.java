@@ -332,7 +332,7 @@ final class Planner {
       return null;
     }
     TaskName task =
-        reducing() ? reduces.next(worker, search, now - progressedAt) : map(worker, search, now);
+        reducing() ? reduce(worker, search, now - progressedAt) : map(worker, search, now);
     if (task != null || search != Search.ANYWHERE) {
       return task;
     }
@@ -342,8 +342,14 @@ final class Planner {
             && !reducing()
             && isMapped(bands.of(worker))
             && !quota.isFilled(worker, true)
-        ? reduces.next(worker, Search.LOCAL, 0)
+        ? reduce(worker, Search.LOCAL, 0)
         : task;
+  }
+
+  private @Nullable TaskName reduce(WorkerState worker, Search search, long lullMillis) {
+    return !job.kept.hasBase() && !reduces.areQueued() && quota.hasEnoughLongReduces(worker)
+        ? null
+        : reduces.next(worker, search, lullMillis);
   }
 
   private @Nullable TaskName forLease(WorkerState worker, long now) {

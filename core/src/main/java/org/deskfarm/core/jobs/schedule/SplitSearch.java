@@ -2,12 +2,14 @@ package org.deskfarm.core.jobs.schedule;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.layout.Backlog;
@@ -34,8 +36,12 @@ final class SplitSearch {
   /** So few cost less to look at than to remember. */
   private static final int FEW_SPLITS = 200;
 
-  /** A prime. */
-  private static final int KINDS_REMEMBERED = 251;
+  /** What a look through so many of a peer's splits found is remembered, this long for each. */
+  private static final int MANY_HELD = 500;
+
+  private static final int MILLIS_PER_HELD_SPLIT = 2;
+
+  private static final int KIND_SLOT_BITS = 8;
 
   /** Makes something of splits that are sorted by offer, best first, or null. */
   interface Choice<T> extends Function<NavigableMap<MapOffer, IntList>, @Nullable T> {}
@@ -61,11 +67,39 @@ final class SplitSearch {
       NavigableMap<MapOffer, IntList> offers,
       int renewBelow) {}
 
+  /**
+   * Splits with the same cohort, reach and pending bands get the same offer. Such kinds are few.
+   */
+  private static final class Kind {
+    final long key;
+    final long cohort;
+    final int reach;
+    final int pending;
+    int count;
+
+    /** Where its splits go while they are being sorted. */
+    @Nullable IntList sorted;
+
+    Kind(long key, long cohort, int reach, int pending) {
+      this.key = key;
+      this.cohort = cohort;
+      this.reach = reach;
+      this.pending = pending;
+    }
+  }
+
+  private record Sorting(NavigableMap<MapOffer, IntList> offers, List<Kind> kinds) {}
+
+  /** The kinds of splits that a peer held. */
+  private record Census(List<Kind> kinds, long until) {}
+
   private final LoggedJob job;
   private final SchedulerContext context;
   private final SplitIndex index;
   private final Bands bands;
   private final Map<ZoneOutlook, Found> found = new HashMap<>();
+
+  private final Map<String, Census> censuses = new HashMap<>();
 
   private int cursor;
 
@@ -85,16 +119,28 @@ final class SplitSearch {
     found.values().removeIf(search -> search.until <= context.now());
   }
 
-  /** Of the splits that a peer holds. The caller removes those that it takes. */
-  NavigableMap<MapOffer, IntList> held(WorkerState worker, ZoneOutlook outlook, Backlog backlog) {
+  /**
+   * Of the splits that a peer holds. The caller removes those that it takes. There may be none if
+   * the peer lately had less of each offer than the {@code fewest} splits that are of use.
+   */
+  NavigableMap<MapOffer, IntList> held(
+      WorkerState worker, ZoneOutlook outlook, Backlog backlog, ToLongFunction<MapOffer> fewest) {
     Look look = lastLook;
     if (look == null
         || !look.worker.equals(worker)
         || !look.outlook.equals(outlook)
         || look.at != context.now()
         || count(look.offers) < look.renewBelow) {
+      if (heldTooFew(worker, outlook, fewest)) {
+        return new TreeMap<>();
+      }
       int[] near = index.near(worker, backlog);
-      var offers = sort(near, near.length, outlook, backlog);
+      Sorting sorting = sort(near, near.length, outlook, backlog);
+      if (near.length >= MANY_HELD) {
+        long until = context.now() + (long) MILLIS_PER_HELD_SPLIT * near.length;
+        censuses.put(worker.name(), new Census(sorting.kinds, until));
+      }
+      var offers = sorting.offers;
       look =
           new Look(
               worker,
@@ -106,6 +152,23 @@ final class SplitSearch {
     }
     look.offers.values().removeIf(IntList::isEmpty);
     return look.offers;
+  }
+
+  private boolean heldTooFew(
+      WorkerState worker, ZoneOutlook outlook, ToLongFunction<MapOffer> fewest) {
+    Census census = censuses.get(worker.name());
+    if (census == null || census.until <= context.now()) {
+      return false;
+    }
+    Map<MapOffer, Integer> counts = new TreeMap<>();
+    for (Kind kind : census.kinds) {
+      MapOffer offer = offer(kind, outlook);
+      if (offer != null) {
+        counts.merge(offer, kind.count, Integer::sum);
+      }
+    }
+    return counts.entrySet().stream()
+        .allMatch(each -> each.getValue() < fewest.applyAsLong(each.getKey()));
   }
 
   /** Chooses among any pending splits. The choice must pass over those that were taken since. */
@@ -130,38 +193,40 @@ final class SplitSearch {
     }
     cursor = Math.max(0, split);
     long millis = count > FEW_SPLITS ? count / SPLITS_PER_MILLI : 0;
-    return new Found(sort(some, count, outlook, backlog), context.now() + millis);
+    return new Found(sort(some, count, outlook, backlog).offers, context.now() + millis);
   }
 
-  private NavigableMap<MapOffer, IntList> sort(
-      int[] splits, int count, ZoneOutlook outlook, Backlog backlog) {
+  private Sorting sort(int[] splits, int count, ZoneOutlook outlook, Backlog backlog) {
     NavigableMap<MapOffer, IntList> offers = new TreeMap<>();
-    // Splits with the same cohort, reach and pending bands get the same offer. Such kinds are few.
-    long[] kinds = new long[KINDS_REMEMBERED];
-    Arrays.fill(kinds, Long.MIN_VALUE);
-    @Nullable IntList[] lists = new IntList[KINDS_REMEMBERED];
+    Map<Long, Kind> kinds = new LinkedHashMap<>();
+    @Nullable Kind[] recent = new Kind[1 << KIND_SLOT_BITS];
     boolean cohorts = job.kept.active();
     for (int i = 0; i < count; i++) {
       int split = splits[i];
       long cohort = cohorts ? job.kept.cohort(split) : 0;
       int reach = index.reach(split);
       int pending = backlog.pending(split);
-      long kind = ((cohort << (JobZones.BITS + 1)) + reach) << Shuffle.MOST_BANDS | pending;
-      int slot = (int) (kind % KINDS_REMEMBERED + KINDS_REMEMBERED) % KINDS_REMEMBERED;
-      if (kinds[slot] != kind) {
-        kinds[slot] = kind;
-        MapOffer offer = outlook.offer(bands, reach, pending);
-        lists[slot] =
-            offer == null
-                ? null
-                : offers.computeIfAbsent(offer.of(cohort), _ -> new IntArrayList());
+      long key = ((cohort << (JobZones.BITS + 1)) + reach) << Shuffle.MOST_BANDS | pending;
+      int slot = (int) (key * 0x9e3779b97f4a7c15L >>> -KIND_SLOT_BITS);
+      Kind kind = recent[slot];
+      if (kind == null || kind.key != key) {
+        kind = kinds.computeIfAbsent(key, _ -> new Kind(key, cohort, reach, pending));
+        recent[slot] = kind;
+        MapOffer offer = offer(kind, outlook);
+        kind.sorted = offer == null ? null : offers.computeIfAbsent(offer, _ -> new IntArrayList());
       }
-      IntList list = lists[slot];
-      if (list != null) {
-        list.add(split);
+      kind.count++;
+      if (kind.sorted != null) {
+        kind.sorted.add(split);
       }
     }
-    return offers;
+    kinds.values().forEach(kind -> kind.sorted = null);
+    return new Sorting(offers, List.copyOf(kinds.values()));
+  }
+
+  private @Nullable MapOffer offer(Kind kind, ZoneOutlook outlook) {
+    MapOffer offer = outlook.offer(bands, kind.reach, kind.pending);
+    return offer == null ? null : offer.of(kind.cohort);
   }
 
   private static int count(NavigableMap<MapOffer, IntList> offers) {

@@ -8,10 +8,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.format.object.ChunkKeys;
 import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.DeadRows;
@@ -25,6 +25,7 @@ import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.query.StageSources;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A job's frozen input, cut into numbered splits that share no record and miss none, but for those
@@ -37,10 +38,15 @@ import org.deskfarm.query.StageSources;
 public final class JobInput {
   private record Place(int file, int chunk, int slice, int slices) {}
 
+  /** A file each of whose chunks is one split, and can be read by itself. */
+  private record PlainFile(int file, int from, int to, PackedManifest manifest) {}
+
+  /** A split without its chunk, and the key of its file. */
+  private record Alike(Split split, ByteString fileKey) {}
+
   /** Bounds the splits that a job's own wishes can add. */
   private static final int MOST_ASKED_SPLITS = 1_000_000;
 
-  private static final int SIZES_KEPT = 8_191;
   private static final int STRETCHES_PER_FILE = 4;
   private static final int MOST_STRETCHES = 8_192;
   private static final int LONG_FILE_CHUNKS = 64;
@@ -68,18 +74,18 @@ public final class JobInput {
   private int lastFile;
 
   /**
-   * The splits whose sizes were last asked for, each plus one, and those sizes. A map's lie all
-   * over memory, and each is asked for several times as it is dealt.
+   * By stretch of splits, the plain file that was last found there. A map's splits lie all over the
+   * input, and each is asked about several times as it is dealt. Unchecked, so for hints alone.
    */
-  private final int[] sized;
+  private final @Nullable PlainFile[] plainFiles;
 
-  private final long[] sizes;
+  private final int stretchBits;
 
   /** By stretch of splits, the file that was last found there. */
   private final int[] likelyFiles;
 
   /** By file, what all the splits of a long one have in common, if each reads only its chunk. */
-  private final Int2ObjectMap<Split> alike = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Alike> alike = new Int2ObjectOpenHashMap<>();
 
   /** A chunk is cut into slices of about {@code sliceBytes}. */
   public JobInput(FileList stored, SubmitJob spec, long sliceBytes) {
@@ -106,9 +112,9 @@ public final class JobInput {
       fileStarts.set(file + 1, fileStarts.get(file) + (int) splits);
       exactCount += splits;
     }
-    sized = new int[Math.clamp(exactCount, 1, SIZES_KEPT)];
-    sizes = new long[sized.length];
     likelyFiles = new int[Math.clamp((long) STRETCHES_PER_FILE * files.count(), 1, MOST_STRETCHES)];
+    stretchBits = Long.SIZE - Long.numberOfLeadingZeros(exactCount / likelyFiles.length / 4);
+    plainFiles = new PlainFile[(int) (exactCount >> stretchBits) + 1];
   }
 
   private boolean hasRows(int file, StageProgram stage) {
@@ -164,15 +170,32 @@ public final class JobInput {
     return lastFile;
   }
 
+  private @Nullable PlainFile plainFile(int split) {
+    PlainFile known = generators > 0 ? null : plainFiles[split >> stretchBits];
+    if (generators > 0 || (known != null && split >= known.from && split < known.to)) {
+      return known;
+    }
+    int file = file(split);
+    if (!selfContained(split) || chunkStarts.containsKey(file)) {
+      return null;
+    }
+    known =
+        new PlainFile(file, fileStarts.get(file), fileStarts.get(file + 1), files.manifest(file));
+    plainFiles[split >> stretchBits] = known;
+    return known;
+  }
+
   /** Those of a map's splits that lie in one file, by their places in its list. */
   record Stretch(int file, int from, int to) {}
 
-  /** A kept base is a map of millions of splits, in far fewer files. */
+  /** For a job's figures. A kept base is a map of millions of splits, in far fewer files. */
   List<Stretch> byFile(TaskName map) {
     List<Stretch> stretches = new ArrayList<>();
-    for (int from = 0, to = 1; from < map.getSplitsCount(); from = to++) {
-      int file = file(map.getSplits(from));
-      while (to < map.getSplitsCount() && fileStarts.covers(file, map.getSplits(to))) {
+    for (int from = 0, to = 1, count = map.getSplitsCount(); from < count; from = to++) {
+      PlainFile plain = plainFile(map.getSplits(from));
+      int file = plain == null ? file(map.getSplits(from)) : plain.file;
+      int end = plain == null ? fileStarts.get(file + 1) : plain.to;
+      while (to < count && map.getSplits(to) < end) {
         to++;
       }
       stretches.add(new Stretch(file, from, to));
@@ -183,12 +206,15 @@ public final class JobInput {
   long bytes(TaskName map) {
     long bytes = 0;
     for (Stretch each : generators > 0 ? List.<Stretch>of() : byFile(map)) {
-      bytes +=
-          each.to - each.from == fileStarts.length(each.file)
-              ? files.manifest(each.file).size()
-              : IntStream.range(each.from, each.to)
-                  .mapToLong(i -> bytes(place(each.file, map.getSplits(i))))
-                  .sum();
+      PlainFile plain = plainFile(map.getSplits(each.from));
+      int splits = plain == null ? fileStarts.length(each.file) : plain.to - plain.from;
+      if (each.to - each.from == splits) {
+        bytes += files.manifest(each.file).size();
+        continue;
+      }
+      for (int i = each.from; i < each.to; i++) {
+        bytes += likelyBytes(map.getSplits(i));
+      }
     }
     return bytes;
   }
@@ -206,32 +232,21 @@ public final class JobInput {
     return generators > 0 ? 0 : bytes(place(split));
   }
 
-  /** As {@link #bytes}, but unchecked, and so only for choosing what runs where. */
+  /** As {@link #bytes}, but unchecked, and so only for figures and for choosing what runs where. */
   public long likelyBytes(int split) {
-    if (generators > 0) {
-      return 0;
-    }
-    int slot = split % sized.length;
-    if (sized[slot] != split + 1) {
-      Place place = place(split);
-      PackedManifest file = files.manifest(place.file);
-      sizes[slot] =
-          file.hasTail() || whole(file)
-              ? bytes(place)
-              : file.likelyLength(place.chunk) / place.slices;
-      sized[slot] = split + 1;
-    }
-    return sizes[slot];
+    PlainFile plain = plainFile(split);
+    return plain == null ? bytes(split) : plain.manifest.likelyLength(split - plain.from);
   }
 
   /** The same for {@link #object}. */
   public long likelyObject(int split) {
-    if (generators > 0) {
-      return 0;
-    }
-    Place place = place(split);
-    PackedManifest file = files.manifest(place.file);
-    return file.chunkCount() == 0 ? 0 : file.likelyObject(place.chunk);
+    PlainFile plain = plainFile(split);
+    return plain == null ? object(split) : plain.manifest.likelyObject(split - plain.from);
+  }
+
+  /** The same for whether that is all that it reads. */
+  public boolean likelyReadsOneObject(int split) {
+    return (plainFile(split) != null || selfContained(split)) && vector(split) == 0;
   }
 
   private long bytes(Place place) {
@@ -283,16 +298,21 @@ public final class JobInput {
     return file.selfContainedChunks() && !whole(file);
   }
 
-  Split describe(int split) {
+  /** As a task gets it: with its chunks' keys, and not its file's. */
+  Split handOut(int split) {
     Place place = place(split);
+    Alike common = alike.get(place.file);
     PackedManifest file = files.manifest(place.file);
-    if (file.chunkCount() < LONG_FILE_CHUNKS || !selfContained(split)) {
-      return describe(place);
+    if (common == null) {
+      Split whole = describe(place);
+      Split handed = ChunkKeys.handOut(whole);
+      if (file.chunkCount() >= LONG_FILE_CHUNKS && selfContained(split)) {
+        alike.put(place.file, new Alike(handed.toBuilder().clearChunks().build(), whole.getKey()));
+      }
+      return handed;
     }
-    return alike
-        .computeIfAbsent(place.file, _ -> describe(place).toBuilder().clearChunks().build())
-        .toBuilder()
-        .addChunks(file.chunk(place.chunk))
+    return common.split.toBuilder()
+        .addChunks(ChunkKeys.withKey(file.chunk(place.chunk), common.fileKey))
         .setEndsFile(place.chunk == file.chunkCount() - 1)
         .setSlice(place.slice)
         .setSlices(place.slices)

@@ -18,7 +18,6 @@ import org.deskfarm.core.env.TaskMemory;
 import org.deskfarm.core.store.state.CommitDraft;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.format.ObjectIds;
-import org.deskfarm.format.object.ChunkKeys;
 import org.deskfarm.format.text.InputAgreement;
 import org.deskfarm.format.text.JoinedFile;
 import org.deskfarm.format.text.Misfits;
@@ -28,6 +27,7 @@ import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobResumption;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.LeaseRenewal;
+import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.PathVersion;
@@ -169,9 +169,8 @@ public final class LoggedJob {
       shuffle.instruct(task.getMapBuilder(), name);
       if (splits.generators() == 0) {
         task.getMapBuilder().addAllSplitNumbers(name.getSplitsList());
-        name.getSplitsList()
-            .forEach(
-                split -> task.getMapBuilder().addSplits(ChunkKeys.handOut(splits.describe(split))));
+        MapTask.Builder map = task.getMapBuilder();
+        name.getSplitsList().forEach(split -> map.addSplits(splits.handOut(split)));
       }
     }
     task.setClusteredInput(splits.files().isClustered());

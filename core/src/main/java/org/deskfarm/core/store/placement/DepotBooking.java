@@ -44,7 +44,9 @@ public final class DepotBooking {
   /** Each depot is the one of so many that best evens out the switches. */
   private static final int RECRUITS_COMPARED = 12;
 
-  /** A floor that has too few depots is looked at again after this many milliseconds for each. */
+  /**
+   * A floor is looked at again after this many milliseconds for each peer, of it or half of all.
+   */
   private static final double REVIEW_MILLIS_PER_PEER = 0.5;
 
   /** A writer is told of no more room than this, so that most lists never change for it. */
@@ -313,7 +315,8 @@ public final class DepotBooking {
       return;
     }
     floor.wanted = grows ? wanted : floor.wanted;
-    floor.reviewAt = loop.now() + (long) (peers * REVIEW_MILLIS_PER_PEER);
+    int asIfOn = Math.max(peers, members.reconciledCount() / 2);
+    floor.reviewAt = loop.now() + (long) (asIfOn * REVIEW_MILLIS_PER_PEER);
     List<Member> takers = all.candidates(floor.name);
     int places = Math.min(floor.wanted, Math.max(1, takers.size()));
     floor.bytesEach = 1 + (long) (2 * bytes * share / Math.max(places, floor.depots.size()));

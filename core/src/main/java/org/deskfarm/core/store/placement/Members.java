@@ -3,6 +3,7 @@ package org.deskfarm.core.store.placement;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -56,7 +57,7 @@ public final class Members {
   /** By peer's number, since every look at an object asks these of each of its holders. */
   private final List<@Nullable Member> byNumber = new ArrayList<>();
 
-  private final List<@Nullable Session> sessions = new ArrayList<>();
+  private @Nullable Session[] sessions = {};
   private final BitSet here = new BitSet();
   private final BitSet counting = new BitSet();
   private final BitSet expected = new BitSet();
@@ -104,16 +105,7 @@ public final class Members {
 
   /** Those of an object's holders that are here and reconciled. */
   public List<Session> sessionsHolding(long object, ObjectTable table) {
-    List<Session> found = new ArrayList<>(ObjectTable.MAX_HOLDERS);
-    table.forEachHolder(
-        object,
-        number -> {
-          Session session = sessions.size() > number ? sessions.get(number) : null;
-          if (session != null) {
-            found.add(session);
-          }
-        });
-    return found;
+    return table.ofHolders(object, sessions);
   }
 
   /** With those that a new leader still expects. */
@@ -296,9 +288,9 @@ public final class Members {
     byName.put(member.name(), member);
     while (byNumber.size() <= member.peer.number) {
       byNumber.add(null);
-      sessions.add(null);
       graceUntil.add(Long.MIN_VALUE);
     }
+    sessions = ObjectArrays.grow(sessions, byNumber.size());
     byNumber.set(member.peer.number, member);
     here.set(member.peer.number);
   }
@@ -325,7 +317,7 @@ public final class Members {
     reconciledBySwitch.computeIfAbsent(member.switchName, _ -> new ArrayList<>()).add(member);
     member.reconciled = true;
     counting.set(member.peer.number);
-    sessions.set(member.peer.number, member.session);
+    sessions[member.peer.number] = member.session;
     reconciledCount++;
     everyReconciled = null;
   }
@@ -334,7 +326,7 @@ public final class Members {
     expected.clear(member.peer.number);
     byName.remove(member.name());
     byNumber.set(member.peer.number, null);
-    sessions.set(member.peer.number, null);
+    sessions[member.peer.number] = null;
     here.clear(member.peer.number);
     counting.clear(member.peer.number);
     quiet.clear(member.peer.number);

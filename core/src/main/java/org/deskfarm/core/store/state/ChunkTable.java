@@ -155,6 +155,14 @@ final class ChunkTable {
     }
   }
 
+  /** Gives each row's value, after one check of the whole table. */
+  void forEach(Field field, LongConsumer each) {
+    verify();
+    for (int row = 0; row < count; row++) {
+      each.accept(unchecked(row, field));
+    }
+  }
+
   long sum(Field field) {
     var given = new LongSummaryStatistics();
     values(field, given);
@@ -186,10 +194,14 @@ final class ChunkTable {
   ByteString serialised() {
     ByteBuffer bytes = ByteBuffer.allocate(bytes()).order(ByteOrder.LITTLE_ENDIAN);
     bytes.asLongBuffer().put(words);
-    if (hashOfWords() != checksum) {
+    verify();
+    return UnsafeByteOperations.unsafeWrap(bytes.array());
+  }
+
+  private void verify() {
+    if (hashOfWords() != checksum || count != words[0] || rowBits != rowBits(words)) {
       throw new DamagedState("a file's manifest");
     }
-    return UnsafeByteOperations.unsafeWrap(bytes.array());
   }
 
   private long[] row(int index) {
@@ -199,12 +211,13 @@ final class ChunkTable {
     long hash = index;
     for (int field = 0; field < FIELDS; field++) {
       long width = words[WIDTH + field];
-      row[field] = onLine(field, index);
+      long value = onLine(field, index);
       if (width > 0 && width <= hashAt - bit) {
-        row[field] += read(bit, (int) width);
+        value += read(bit, (int) width);
         bit += width;
       }
-      hash = mix(hash, row[field]);
+      row[field] = value;
+      hash = mix(hash, value);
     }
     if (bit != hashAt || read(bit, Integer.SIZE) != hash >>> Integer.SIZE) {
       throw new DamagedState("a file's manifest");

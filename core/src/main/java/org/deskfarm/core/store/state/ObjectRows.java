@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -128,6 +130,31 @@ final class ObjectRows {
     return cell < width ? page[(row & (PAGE_ROWS - 1)) * width + cell] - 1 : NOBODY;
   }
 
+  /** Whether the number of any holder passes the test. They are tried in order. */
+  boolean anyHolder(int row, IntPredicate test) {
+    char[] page = pages[row >> PAGE_BITS];
+    int width = page.length >> PAGE_BITS;
+    int end = ((row & (PAGE_ROWS - 1)) + 1) * width;
+    for (int cell = end - width + HOLDERS; cell < end && page[cell] != 0; cell++) {
+      if (test.test(page[cell] - 1)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  <T> void addOfHolders(int row, @Nullable T[] byNumber, List<T> to) {
+    char[] page = pages[row >> PAGE_BITS];
+    int width = page.length >> PAGE_BITS;
+    int end = ((row & (PAGE_ROWS - 1)) + 1) * width;
+    for (int cell = end - width + HOLDERS; cell < end && page[cell] != 0; cell++) {
+      T each = page[cell] <= byNumber.length ? byNumber[page[cell] - 1] : null;
+      if (each != null) {
+        to.add(each);
+      }
+    }
+  }
+
   int copies(int row) {
     int copies = 0;
     while (holder(row, copies) != NOBODY) {
@@ -137,12 +164,7 @@ final class ObjectRows {
   }
 
   boolean heldBy(int row, int peer) {
-    for (int copy = 0, holder; (holder = holder(row, copy)) != NOBODY; copy++) {
-      if (holder == peer) {
-        return true;
-      }
-    }
-    return false;
+    return anyHolder(row, holder -> holder == peer);
   }
 
   void addHolder(int row, int peer) {

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -194,45 +193,28 @@ public final class ObjectTable {
   }
 
   public List<PeerRecord> holders(long id) {
-    int row = row(id);
-    int copies = cells.copies(row);
-    var found = new ArrayList<PeerRecord>(copies);
-    for (int i = 0; i < copies; i++) {
-      found.add(peers.numbered(cells.holder(row, i)));
-    }
+    var found = new ArrayList<PeerRecord>(MAX_HOLDERS);
+    var _ = cells.anyHolder(row(id), holder -> !found.add(peers.numbered(holder)));
     return found;
   }
 
   public boolean anyHolder(long id, Predicate<PeerRecord> wanted) {
-    int row = row(id);
-    for (int copy = 0, holder; (holder = cells.holder(row, copy)) != ObjectRows.NOBODY; copy++) {
-      if (wanted.test(peers.numbered(holder))) {
-        return true;
-      }
-    }
-    return false;
+    return cells.anyHolder(row(id), holder -> wanted.test(peers.numbered(holder)));
   }
 
   /** The same by {@link PeerRecord#number}, which reads no peer's record. */
   public boolean anyHolderAmong(long id, BitSet numbers) {
-    int row = row(id);
-    int copy = 0;
-    while (cells.holder(row, copy) != ObjectRows.NOBODY) {
-      if (numbers.get(cells.holder(row, copy++))) {
-        return true;
-      }
-    }
-    return false;
+    return cells.anyHolder(row(id), numbers::get);
   }
 
-  /** By their {@link PeerRecord#number}s, so that no peer's record is read. */
-  public void forEachHolder(long id, IntConsumer action) {
+  /** What an array by {@link PeerRecord#number} has for the holders, if there is such an object. */
+  public <T> List<T> ofHolders(long id, @Nullable T[] byNumber) {
     int row = index.find(id);
-    for (int copy = 0, holder;
-        row != RowIndex.NONE && (holder = cells.holder(row, copy)) != ObjectRows.NOBODY;
-        copy++) {
-      action.accept(holder);
+    List<T> found = new ArrayList<>(MAX_HOLDERS);
+    if (row != RowIndex.NONE) {
+      cells.addOfHolders(row, byNumber, found);
     }
+    return found;
   }
 
   /** False too if there is no such object. */

@@ -344,7 +344,10 @@ public final class PackedManifest {
   }
 
   public void forEachObject(LongConsumer action) {
-    for (int index = 0; index < chunkCount(); index++) {
+    if (table != null) {
+      table.forEach(Field.OBJECT, action);
+    }
+    for (int index = 0; index < spelledChunks(); index++) {
       action.accept(object(index));
     }
     if (unpacked != null) {

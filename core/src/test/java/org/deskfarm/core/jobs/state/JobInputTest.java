@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.deskfarm.core.store.state.FileList;
+import org.deskfarm.format.object.ChunkKeys;
 import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
@@ -32,12 +33,13 @@ class JobInputTest {
 
     for (int split :
         IntStream.concat(IntStream.of(9_999, 0), new Random(1).ints(20_000, 0, 10_000)).toArray()) {
-      assertThat(input.describe(split))
+      assertThat(input.handOut(split))
           .isEqualTo(
-              Splits.of(named, split / 2, RecordKind.LINES)
-                  .setSlice(split % 2)
-                  .setSlices(2)
-                  .build());
+              ChunkKeys.handOut(
+                  Splits.of(named, split / 2, RecordKind.LINES)
+                      .setSlice(split % 2)
+                      .setSlices(2)
+                      .build()));
       assertThat(input.bytes(split)).isEqualTo(file.getChunks(split / 2).getLength() / 2);
     }
   }
