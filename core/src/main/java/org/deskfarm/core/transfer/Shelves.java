@@ -1,5 +1,6 @@
 package org.deskfarm.core.transfer;
 
+import java.util.stream.DoubleStream;
 import static org.deskfarm.format.Replication.COPIES;
 
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ public final class Shelves {
   private static final double UNPAIRED = 3;
   private static final double ON_THE_WRONG_SWITCH = 4;
   private static final double FAILED_LATELY = 10;
+  private static final double TWICE_UP_THE_UPLINK = 20;
   private static final double NOT_A_DEPOT = 30;
   private static final double ALL_ON_ONE_SWITCH = 1_000;
   private static final double ON_ANOTHER_FLOOR = 10_000;
@@ -203,7 +205,7 @@ public final class Shelves {
   private double waitMillis(Depot depot, long size) {
     long now = clock.getAsLong();
     Pace known = paces.get(name(depot));
-    double pace = known == null || known.until < now ? 0 : known.millisPerMegabyte;
+    double pace = known == null || known.until < now ? untriedPace(size) : known.millisPerMegabyte;
     double queued = megabytes(size);
     for (Write write : writes) {
       if (write.targets.contains(name(depot))) {
@@ -214,13 +216,30 @@ public final class Shelves {
     return Math.max(pace, BEST_MILLIS_PER_MB) * queued;
   }
 
+  /**
+   * Large runs wait mostly for their writer's own uplink, and so would be no quicker anywhere else
+   * than its quickest have been.
+   */
+  private double untriedPace(long size) {
+    long now = clock.getAsLong();
+    return size < LARGE_RUN_BYTES
+        ? 0
+        : DoubleStream.concat(
+                paces.values().stream()
+                    .filter(pace -> pace.until >= now)
+                    .mapToDouble(Pace::millisPerMegabyte),
+                writes.stream().mapToDouble(write -> (now - write.beganAt) / write.megabytes).max().stream())
+            .min()
+            .orElse(0);
+  }
+
   private double flaws(Depot depot, List<Depot> chosen, List<Depot> open, Stock stock, long size) {
 
     boolean large = size >= LARGE_RUN_BYTES;
     double flaws =
         switch (SwitchFit.of(depot, chosen, size)) {
               case RIGHT -> 1;
-              case WRONG -> ON_THE_WRONG_SWITCH;
+              case WRONG -> large && chosen.size() == 1 ? TWICE_UP_THE_UPLINK : ON_THE_WRONG_SWITCH;
               case ALL_ON_ONE -> ALL_ON_ONE_SWITCH;
             }
             * (stock.shelf.holders.contains(name(depot)) ? 1 : OFF_THE_SHELF)

@@ -173,7 +173,7 @@ public abstract class OnAJobLog {
   }
 
   public List<Split> splits(long job) {
-    return IntStream.range(0, input(job).count()).mapToObj(input(job)::describe).toList();
+    return IntStream.range(0, input(job).count()).mapToObj(input(job)::handOut).toList();
   }
 
   public CoordinatorImage image() {
