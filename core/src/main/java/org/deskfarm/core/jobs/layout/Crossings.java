@@ -74,6 +74,9 @@ public final class Crossings {
   /** Of the latest maps that sent nothing across: their time computing, less their time storing. */
   private double computingBeyondStoringMillis;
 
+  /** Of the same maps. What crosses waits as long for busy disks, and meanwhile fills no link. */
+  private double storingSeconds;
+
   /** How many more maps may send output across that needn't. */
   private int optionalMaps;
 
@@ -129,6 +132,8 @@ public final class Crossings {
   }
 
   public void finishedAtHome(TaskTimes times) {
+    double storing = Math.min(times.getStoreMillis() / 1000.0, LONGEST_MAP_SECONDS);
+    storingSeconds += (storing - storingSeconds) / MAPS_AVERAGED;
     computingBeyondStoringMillis +=
         (times.getRunMillis() - times.getStoreMillis() - computingBeyondStoringMillis)
             / MAPS_AVERAGED;
@@ -211,7 +216,8 @@ public final class Crossings {
   private double horizonSeconds(double secondsPerMap) {
     return MAPS_AHEAD * Math.max(leadSeconds, runningLeadSeconds)
         + SECONDS_AHEAD
-        + secondsPerMap / 2;
+        + secondsPerMap / 2
+        + storingSeconds;
   }
 
   /**

@@ -72,6 +72,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   private boolean mapsComplete;
   private long servedAt = Long.MIN_VALUE;
   private long tickedAt;
+  private long slackMillis;
 
   private String taskStatus = "";
 
@@ -164,6 +165,11 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
 
   boolean slight() {
     return planner.slight(demand());
+  }
+
+  /** How long its pending maps will take at least, as of the last review. */
+  long slackMillis() {
+    return slackMillis;
   }
 
   int priority() {
@@ -372,10 +378,10 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     if (!overlong.isEmpty()) {
       attempts.discardAll(each -> overlong.contains(each.task));
     }
-    long slack = planner.slackMillis();
+    slackMillis = planner.slackMillis();
 
-    List<TaskName> lost = dueReruns(records.appliedAsOf(), slack);
-    boolean lossAwaitsLog = dueReruns(now, slack).size() > lost.size();
+    List<TaskName> lost = dueReruns(records.appliedAsOf());
+    boolean lossAwaitsLog = dueReruns(now).size() > lost.size();
     Predicate<Attempt> excused = exchange.excused();
     for (Attempt stuck : exchange.stalled(attempts.all(), excused)) {
       planner.madeWay(stuck);
@@ -387,7 +393,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
       licences.makeWayForMap();
     }
     // Until the last maps there is other work, and a late one may yet end.
-    if (slack < LAST_MAPS_MILLIS) {
+    if (slackMillis < LAST_MAPS_MILLIS) {
       planner.backups.toDivide().forEach(attempts::discard);
     }
     if ((attempts.all().isEmpty() && !planner.stranded().splits().isEmpty())
@@ -420,7 +426,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     }
   }
 
-  private List<TaskName> dueReruns(long asOf, long slackMillis) {
+  private List<TaskName> dueReruns(long asOf) {
     return awaitsWokenPcs() ? List.of() : exchange.lost(asOf, slackMillis);
   }
 

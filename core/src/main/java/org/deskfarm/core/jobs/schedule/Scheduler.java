@@ -34,6 +34,11 @@ public final class Scheduler {
   /** A review looks at every peer and attempt, so above 1,000 peers not every tick has one. */
   private static final int PEERS_PER_REVIEW_MILLI = 10;
 
+  /** While every job has minutes of maps to go, reviews are up to so many times further apart. */
+  private static final int UNHURRIED_SLOWDOWN = 4;
+
+  private static final int REVIEWS_IN_THE_SLACK = 100;
+
   private static final long LONGEST_REVIEW_GAP_MILLIS = 1_000;
 
   /** A longer wait for a review is the leader's own pause, and no job's. */
@@ -209,8 +214,7 @@ public final class Scheduler {
     } else {
       runs.values().forEach(JobExecution::takeFirstIds);
     }
-    long gap =
-        Math.min(context.workers().size() / PEERS_PER_REVIEW_MILLI, LONGEST_REVIEW_GAP_MILLIS);
+    long gap = reviewGapMillis();
     if (!runs.isEmpty() && adopted() && context.now() - reviewedAt >= gap) {
       long since = Math.min(context.now() - reviewedAt, Math.max(gap, PAUSE_MILLIS));
       reviewedAt = context.now();
@@ -229,6 +233,14 @@ public final class Scheduler {
       dealer.stirAll();
     }
     runs.values().forEach(JobExecution::publish);
+  }
+
+  private long reviewGapMillis() {
+    int peers = context.workers().size();
+    long usual = peers / PEERS_PER_REVIEW_MILLI;
+    long slack = runs.values().stream().mapToLong(JobExecution::slackMillis).min().orElse(0);
+    long unhurried = Math.min(slack / REVIEWS_IN_THE_SLACK, UNHURRIED_SLOWDOWN * usual);
+    return Math.min(Math.max(usual, unhurried), LONGEST_REVIEW_GAP_MILLIS);
   }
 
   /** This leader is deposed. */
