@@ -99,6 +99,7 @@ final class MapPlanner {
 
   void review(Backlog backlog) {
     search.review();
+    search.forgetOldLooks();
     farFromItsEnd =
         job.shuffle.floors().stream()
             .filter(zone -> (zones.bit(zone) & bands.workingZones()) != 0)
@@ -114,12 +115,7 @@ final class MapPlanner {
   /** A map of splits that the peer holds, unless others must go first to keep the trunk busy. */
   @Nullable TaskName local(WorkerState worker, Backlog backlog) {
     ZoneOutlook outlook = outlook(worker, backlog, 0, Reason.OWN_FIRST);
-    var offers =
-        search.held(
-            worker,
-            outlook,
-            backlog,
-            offer -> topsUp() ? 1 : fewestSplits(room(offer, worker, outlook, backlog), backlog));
+    var offers = search.held(worker, outlook, backlog, appetite(worker, outlook, backlog));
     if (crossings.hasRoom(zones.of(worker))) {
       boolean exports = !offers.isEmpty() && offers.firstKey().reason().exports();
       TaskName urgent = urgent(worker, backlog, exports);
@@ -131,6 +127,23 @@ final class MapPlanner {
       topUp(offers.firstKey(), offers.firstEntry().getValue(), worker, outlook, backlog);
     }
     return best(offers, worker, outlook, backlog);
+  }
+
+  private SplitSearch.Appetite appetite(WorkerState worker, ZoneOutlook outlook, Backlog backlog) {
+    return new SplitSearch.Appetite() {
+      @Override
+      public long fewest(MapOffer offer) {
+        return topsUp()
+            ? 1
+            : Math.max(1, fewestSplits(room(offer, worker, outlook, backlog), backlog));
+      }
+
+      @Override
+      public long most(MapOffer offer) {
+        return Math.min(
+            SplitSearch.MOST_SPLITS, room(offer, worker, outlook, backlog) / backlog.meanWeight());
+      }
+    };
   }
 
   /** Far from the end a peer's splits keep changing their kind, and it can wait for more of one. */

@@ -1,5 +1,8 @@
 package org.deskfarm.core.jobs.schedule;
 
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
@@ -9,7 +12,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.layout.Backlog;
@@ -36,15 +38,24 @@ final class SplitSearch {
   /** So few cost less to look at than to remember. */
   private static final int FEW_SPLITS = 200;
 
-  /** What a look through so many of a peer's splits found is remembered, this long for each. */
+  /** What a look through so many of a peer's splits has found is remembered. */
   private static final int MANY_HELD = 500;
 
-  private static final int MILLIS_PER_HELD_SPLIT = 2;
+  // For each of those: how long it may tell that the peer has too few, and may be drawn on.
+  private static final int TELLING_MILLIS = 2;
+  private static final int USABLE_MILLIS = 10;
 
   private static final int KIND_SLOT_BITS = 8;
 
   /** Makes something of splits that are sorted by offer, best first, or null. */
   interface Choice<T> extends Function<NavigableMap<MapOffer, IntList>, @Nullable T> {}
+
+  /** How many splits of an offer a peer can use in one map. */
+  interface Appetite {
+    long fewest(MapOffer offer);
+
+    long most(MapOffer offer);
+  }
 
   private static final class Found {
     final NavigableMap<MapOffer, IntList> offers;
@@ -75,9 +86,9 @@ final class SplitSearch {
     final long cohort;
     final int reach;
     final int pending;
-    int count;
+    final IntList splits = new IntArrayList();
 
-    /** Where its splits go while they are being sorted. */
+    /** Where else its splits go while they are being sorted. */
     @Nullable IntList sorted;
 
     Kind(long key, long cohort, int reach, int pending) {
@@ -90,8 +101,8 @@ final class SplitSearch {
 
   private record Sorting(NavigableMap<MapOffer, IntList> offers, List<Kind> kinds) {}
 
-  /** The kinds of splits that a peer held. */
-  private record Census(List<Kind> kinds, long until) {}
+  /** The splits that a peer held, less those that have been drawn since. */
+  private record Census(List<Kind> kinds, long tellingUntil, long usableUntil) {}
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -119,26 +130,35 @@ final class SplitSearch {
     found.values().removeIf(search -> search.until <= context.now());
   }
 
+  void forgetOldLooks() {
+    censuses.values().removeIf(census -> census.usableUntil <= context.now());
+  }
+
   /**
-   * Of the splits that a peer holds. The caller removes those that it takes. There may be none if
-   * the peer lately had less of each offer than the {@code fewest} splits that are of use.
+   * Of the splits that a peer holds, or of enough of its best. The caller removes those that it
+   * takes.
    */
   NavigableMap<MapOffer, IntList> held(
-      WorkerState worker, ZoneOutlook outlook, Backlog backlog, ToLongFunction<MapOffer> fewest) {
+      WorkerState worker, ZoneOutlook outlook, Backlog backlog, Appetite appetite) {
     Look look = lastLook;
     if (look == null
         || !look.worker.equals(worker)
         || !look.outlook.equals(outlook)
         || look.at != context.now()
         || count(look.offers) < look.renewBelow) {
-      if (heldTooFew(worker, outlook, fewest)) {
-        return new TreeMap<>();
+      var remembered = remembered(worker, outlook, appetite);
+      if (remembered != null) {
+        return remembered;
       }
       int[] near = index.near(worker, backlog);
-      Sorting sorting = sort(near, near.length, outlook, backlog);
+      Sorting sorting = sort(near, near.length, outlook, backlog, near.length >= MANY_HELD);
+      censuses.remove(worker.name());
       if (near.length >= MANY_HELD) {
-        long until = context.now() + (long) MILLIS_PER_HELD_SPLIT * near.length;
-        censuses.put(worker.name(), new Census(sorting.kinds, until));
+        long now = context.now();
+        long count = near.length;
+        censuses.put(
+            worker.name(),
+            new Census(sorting.kinds, now + TELLING_MILLIS * count, now + USABLE_MILLIS * count));
       }
       var offers = sorting.offers;
       look =
@@ -154,21 +174,28 @@ final class SplitSearch {
     return look.offers;
   }
 
-  private boolean heldTooFew(
-      WorkerState worker, ZoneOutlook outlook, ToLongFunction<MapOffer> fewest) {
+  /** A map's worth of the peer's best offer, or none at all. Null if it takes a new look to say. */
+  private @Nullable NavigableMap<MapOffer, IntList> remembered(
+      WorkerState worker, ZoneOutlook outlook, Appetite appetite) {
     Census census = censuses.get(worker.name());
-    if (census == null || census.until <= context.now()) {
-      return false;
+    if (census == null) {
+      return null;
     }
-    Map<MapOffer, Integer> counts = new TreeMap<>();
+    NavigableMap<MapOffer, List<IntList>> offers = new TreeMap<>();
     for (Kind kind : census.kinds) {
       MapOffer offer = offer(kind, outlook);
       if (offer != null) {
-        counts.merge(offer, kind.count, Integer::sum);
+        offers.computeIfAbsent(offer, _ -> new ArrayList<>()).add(kind.splits);
       }
     }
-    return counts.entrySet().stream()
-        .allMatch(each -> each.getValue() < fewest.applyAsLong(each.getKey()));
+    for (var each : offers.entrySet()) {
+      MapOffer offer = each.getKey();
+      if (each.getValue().stream().mapToInt(IntList::size).sum() >= appetite.fewest(offer)) {
+        IntList longest = Collections.max(each.getValue(), Comparator.comparingInt(IntList::size));
+        return longest.size() > appetite.most(offer) ? new TreeMap<>(Map.of(offer, longest)) : null;
+      }
+    }
+    return context.now() < census.tellingUntil ? new TreeMap<>() : null;
   }
 
   /** Chooses among any pending splits. The choice must pass over those that were taken since. */
@@ -193,10 +220,10 @@ final class SplitSearch {
     }
     cursor = Math.max(0, split);
     long millis = count > FEW_SPLITS ? count / SPLITS_PER_MILLI : 0;
-    return new Found(sort(some, count, outlook, backlog).offers, context.now() + millis);
+    return new Found(sort(some, count, outlook, backlog, false).offers, context.now() + millis);
   }
 
-  private Sorting sort(int[] splits, int count, ZoneOutlook outlook, Backlog backlog) {
+  private Sorting sort(int[] splits, int count, ZoneOutlook outlook, Backlog backlog, boolean byKindToo) {
     NavigableMap<MapOffer, IntList> offers = new TreeMap<>();
     Map<Long, Kind> kinds = new LinkedHashMap<>();
     @Nullable Kind[] recent = new Kind[1 << KIND_SLOT_BITS];
@@ -215,7 +242,9 @@ final class SplitSearch {
         MapOffer offer = offer(kind, outlook);
         kind.sorted = offer == null ? null : offers.computeIfAbsent(offer, _ -> new IntArrayList());
       }
-      kind.count++;
+      if (byKindToo) {
+        kind.splits.add(split);
+      }
       if (kind.sorted != null) {
         kind.sorted.add(split);
       }

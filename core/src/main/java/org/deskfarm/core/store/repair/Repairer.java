@@ -48,6 +48,7 @@ public final class Repairer {
   private static final int TRIES = 256;
 
   private static final int WAITS = 24;
+  private static final int TRIES_BESIDE_A_JOB = 48;
 
   /** Runs wait for the same depots, so a few tell that those are busy. */
   private static final int RENEWAL_WAITS = 6;
@@ -89,6 +90,7 @@ public final class Repairer {
   public final AwaitedObjects awaited;
   private final Evictor evictor;
   private final Mover mover;
+  private final StateRescue stateRescue;
   private final Demands demands;
   private final DiskLimit diskLimit;
   private final RepairTrace trace;
@@ -146,6 +148,7 @@ public final class Repairer {
     decommissions = new DecommissionCheck(loop, catalogue, members, locator, verifier, tags);
     evictor =
         new Evictor(table, members, placer.headroom, underway, trimmer, groupChecks, reconcilers);
+    stateRescue = new StateRescue(catalogue, members, locator, underway, this::restoreForJob);
     shuffledAt = loop.now();
     lullAt = shuffledAt;
     tickedAt = shuffledAt;
@@ -208,6 +211,7 @@ public final class Repairer {
     beginPasses(now);
     pass();
     trace.tick(now);
+    stateRescue.tick(now, loop.wallClock());
     seals.tick();
     if (!shuffling) {
       audit.tick();
@@ -261,7 +265,11 @@ public final class Repairer {
     int mostWaits = line.need == Need.RENEWAL ? RENEWAL_WAITS : WAITS;
     boolean linksAlone = true;
     long looked = placer.looksBeyondSamples();
-    for (int tries = Math.min(TRIES, line.size()); tries > 0 && waits < mostWaits; tries--) {
+    // A large job needs the leader, so what is not its own or close to loss gets less of that.
+    boolean givesWay =
+        shuffling && !line.need.urgent() && line.need != Need.RENEWAL;
+    int mostTries = givesWay ? TRIES_BESIDE_A_JOB : TRIES;
+    for (int tries = Math.min(mostTries, line.size()); tries > 0 && waits < mostWaits; tries--) {
       long id = queue.take(line);
       if (underway.busy(id)) {
         continue;
@@ -286,8 +294,7 @@ public final class Repairer {
         return;
       }
     }
-    // To find that parity must wait takes a look at its whole group, and a job needs the leader.
-    if ((linksAlone || (shuffling && line.need == Need.PARITY)) && waits == mostWaits) {
+    if ((givesWay && line.size() > 0) || (linksAlone && waits == mostWaits)) {
       bookedOut.add(line);
     }
   }
@@ -295,6 +302,13 @@ public final class Repairer {
   /** That is a job's own work, so it is neither queued nor held to repair's share of the links. */
   public boolean restore(long id) {
     return table.contains(id) && locator.rebuildable(id) && orderAtOnce(id, _ -> true);
+  }
+
+  /** Onto a peer that could use it where it lies. */
+  private boolean restoreForJob(long id) {
+    return demands.apartFromJobs(id) != Demand.TRASH
+        && orderAtOnce(
+            id, member -> member.session.info().getSlots() > 0 && placer.balance.hasRoom(member));
   }
 
   /** For an object that something waits for. Returns whether a copy is on its way. */

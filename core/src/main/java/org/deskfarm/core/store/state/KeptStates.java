@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.state;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -70,6 +71,14 @@ public final class KeptStates {
   /** One copy of them all. */
   public long bytes() {
     return sources.keySet().stream().mapToLong(node -> node.packed().size()).sum();
+  }
+
+  public LongList runsOfThoseWrittenSince(long date) {
+    LongList runs = new LongArrayList();
+    sources.keySet().stream()
+        .filter(node -> node.createdMillis >= date)
+        .forEach(node -> node.packed().forEachObject(runs::add));
+    return runs;
   }
 
   /** Refuses unless the user's job may keep its state at this tidy path now. */
