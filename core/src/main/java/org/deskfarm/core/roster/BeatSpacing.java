@@ -16,9 +16,12 @@ final class BeatSpacing {
   private long millis;
   private long changedAt;
 
-  /** The least time between two heartbeats. It is 0 for a leader that keeps up. */
+  /** While nothing is in a hurry. */
+  long unhurriedMillis;
+
+  /** The least time between two heartbeats. It is mostly 0 for a leader that keeps up. */
   long millis() {
-    return millis;
+    return Math.max(millis, unhurriedMillis);
   }
 
   /** A tick has waited so long behind reports. Returns whether that is far too long. */

@@ -77,6 +77,9 @@ public final class SessionManager {
   /** Transfers that fail this soon after their peer was called silent tell nothing new. */
   private static final long SILENT_CALL_ECHO_MILLIS = 2_000;
 
+  /** Their heartbeats, and the answers, take a fifth of the leader's thread. */
+  private static final int MANY_BEATING = 3_000;
+
   /** Each looks through all that the peer holds, and a building may go dark at once. */
   private static final int EVICTIONS_PER_TICK = 100;
 
@@ -314,6 +317,13 @@ public final class SessionManager {
       // Or the peers would hear of the new spacing only after the whole queue.
       flush();
     }
+  }
+
+  /** While every job has minutes to go, thousands of busy peers beat as rarely as idle ones. */
+  public void unhurried(boolean unhurried) {
+    long idle = Timing.idleBeatMillis(log.seating().getSize());
+    spacing.unhurriedMillis =
+        unhurried && present.size() > MANY_BEATING && idle > Timing.IDLE_BEAT_MILLIS ? idle : 0;
   }
 
   /** The floor's peers hear with their next orders how much each may send across each link. */

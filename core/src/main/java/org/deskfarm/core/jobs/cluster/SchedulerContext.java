@@ -57,6 +57,8 @@ public final class SchedulerContext {
   private int slots;
   private long changedAt;
 
+  private boolean allowancesFell;
+
   public SchedulerContext(
       Loop loop, SessionManager sessionManager, ObjectLocations store, Replica.Log log) {
     this.loop = loop;
@@ -110,11 +112,15 @@ public final class SchedulerContext {
     trunk.allowances().forEach(sessionManager::allowTrunks);
   }
 
-  /**
-   * The peer has work whose output will go to this place. It hears its allowance with that work.
-   */
+  /** The peer has work whose output will go to this place. */
   public void expectCrossing(WorkerState worker, String to) {
-    if (trunk.expect(worker.session.info(), to)) {
+    allowancesFell |= trunk.expect(worker.session.info(), to);
+  }
+
+  /** So that those peers hear their allowances with that work. */
+  public void allowExpectedCrossings() {
+    if (allowancesFell) {
+      allowancesFell = false;
       trunk.allowances().forEach(sessionManager::allowTrunks);
     }
   }

@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.cluster;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -58,10 +59,19 @@ final class Trunk {
   /** Of those that are about to send, some are still computing. */
   private static final double OVERBOOKING = 1.5;
 
+  /** It grows by this in each window in which senders were held back from a link that had room. */
+  private static final double OVERBOOKING_GROWTH = 1.15;
+
+  private static final double MOST_OVERBOOKING = 12;
+  private static final double ROOM_BELOW = 0.9;
+
   /**
    * Senders that got so far ahead of the link explain a queue, for as long as it takes to drain.
    */
   private static final long OVERRUN_MILLIS = 250;
+
+  /** A large job names its senders again about once a second. */
+  private static final long EXPECTED_MILLIS = 2_000;
 
   private static final long DRAINING_MILLIS = 3_000;
 
@@ -70,6 +80,9 @@ final class Trunk {
 
   /** By side and then name, those that are about to send, and when that was last said. */
   private final Map<String, Map<String, Long>> expected = new TreeMap<>();
+
+  /** By side, while any are expected there. */
+  private final Map<String, Double> overbooking = new TreeMap<>();
 
   /** By side, when the link will have carried all that has been sent. */
   private final Map<String, Double> clearAt = new TreeMap<>();
@@ -216,11 +229,26 @@ final class Trunk {
     }
     windowStart = now;
     heldBack = false;
-    expected.values().forEach(side -> side.values().removeIf(at -> now - at > WINDOW_MILLIS));
+    expected.values().forEach(side -> side.values().removeIf(at -> now - at > EXPECTED_MILLIS));
     expected.values().removeIf(Map::isEmpty);
+    overbooking.keySet().retainAll(expected.keySet());
+    expected.keySet().forEach(side -> overbooking.put(side, nextOverbooking(side, now)));
     inflow.clear();
     farDelays.clear();
     nearDelays.clear();
+  }
+
+  /** Long maps compute for most of their time, and some PCs have far more to send than others. */
+  private double nextOverbooking(String side, long now) {
+    double times = overbooking.getOrDefault(side, OVERBOOKING);
+    if (clearAt.getOrDefault(side, (double) now) > now + OVERRUN_MILLIS) {
+      return Math.max(OVERBOOKING, times / OVERBOOKING_GROWTH / OVERBOOKING_GROWTH);
+    }
+    Collection<TrunkUse> all = usesOn(side).values();
+    boolean wasted =
+        all.stream().anyMatch(Trunk::wantsMore)
+            && all.stream().mapToDouble(Trunk::rate).sum() < ROOM_BELOW * bulkRate(side);
+    return wasted ? Math.min(MOST_OVERBOOKING, times * OVERBOOKING_GROWTH) : times;
   }
 
   /**
@@ -262,7 +290,7 @@ final class Trunk {
             .mapToDouble(use -> wantsMore(use) ? Double.POSITIVE_INFINITY : rate(use))
             .sorted()
             .toArray();
-    double most = senders > 0 ? OVERBOOKING * left / senders : left;
+    double most = senders > 0 ? overbooking.getOrDefault(side, OVERBOOKING) * left / senders : left;
     int sharers = demands.length;
     for (int i = 0; sharers > 1 && demands[i] < left / sharers; i++) {
       left -= demands[i];

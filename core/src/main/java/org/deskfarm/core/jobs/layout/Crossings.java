@@ -74,9 +74,6 @@ public final class Crossings {
   /** Of the latest maps that sent nothing across: their time computing, less their time storing. */
   private double computingBeyondStoringMillis;
 
-  /** Of the same maps. What crosses waits as long for busy disks, and meanwhile fills no link. */
-  private double storingSeconds;
-
   /** How many more maps may send output across that needn't. */
   private int optionalMaps;
 
@@ -90,6 +87,11 @@ public final class Crossings {
   }
 
   public void started(Attempt attempt) {
+    count(attempt);
+    context.allowExpectedCrossings();
+  }
+
+  private void count(Attempt attempt) {
     if (runningLeadSeconds == 0 && attempt.crossingBytes > 0) {
       runningLeadSeconds = computingSeconds(List.of(attempt), _ -> true);
     }
@@ -132,8 +134,6 @@ public final class Crossings {
   }
 
   public void finishedAtHome(TaskTimes times) {
-    double storing = Math.min(times.getStoreMillis() / 1000.0, LONGEST_MAP_SECONDS);
-    storingSeconds += (storing - storingSeconds) / MAPS_AVERAGED;
     computingBeyondStoringMillis +=
         (times.getRunMillis() - times.getStoreMillis() - computingBeyondStoringMillis)
             / MAPS_AVERAGED;
@@ -164,14 +164,15 @@ public final class Crossings {
     for (Attempt attempt : attempts) {
       boolean stuck = context.now() - attempt.advancedAt > STUCK_MILLIS + 1000 * leadSeconds;
       if (attempt.crossingBytes > 0 && !attempt.reported && !stuck) {
-        started(attempt);
+        count(attempt);
       }
     }
     for (Attempt map : leased) {
       if (map.crossingBytes > 0) {
-        started(map);
+        count(map);
       }
     }
+    context.allowExpectedCrossings();
   }
 
   /** How long these maps will have computed for in all, on average. */
@@ -216,8 +217,7 @@ public final class Crossings {
   private double horizonSeconds(double secondsPerMap) {
     return MAPS_AHEAD * Math.max(leadSeconds, runningLeadSeconds)
         + SECONDS_AHEAD
-        + secondsPerMap / 2
-        + storingSeconds;
+        + secondsPerMap / 2;
   }
 
   /**

@@ -17,6 +17,7 @@ import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.format.topology.Floors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The places between which a job spares the links: its sites, if several have a fair part of the
@@ -39,6 +40,7 @@ public final class JobZones {
   private final Object2IntMap<String> bits = new Object2IntOpenHashMap<>();
   private final Map<String, Double> rates = new HashMap<>();
   private Map<String, List<WorkerState>> working = Map.of();
+  private Map<String, List<WorkerState>> byFloor = Map.of();
   private String largest = "";
 
   JobZones(LoggedJob job, SchedulerContext context) {
@@ -110,10 +112,19 @@ public final class JobZones {
         : there.get(context.loop.random().nextInt(there.size())).session.floor();
   }
 
+  /** One of the peer's floor, at random. Null if its zone has no links between floors to spare. */
+  public @Nullable WorkerState anyOnFloorOf(WorkerState worker) {
+    List<WorkerState> there = byFloor.get(worker.session.floor());
+    return there == null || there.size() == working.getOrDefault(of(worker), there).size()
+        ? null
+        : there.get(context.loop.random().nextInt(there.size()));
+  }
+
   /** {@code fit} are the peers that the job may use. Returns them by zone. */
   Map<String, List<WorkerState>> review(Collection<WorkerState> fit) {
     rates.clear();
     working = group(fit, this::of);
+    byFloor = areSites ? group(fit, floor -> floor) : Map.of();
     largest = working.isEmpty() ? largest : largestFirst().getFirst();
     return working;
   }

@@ -232,8 +232,13 @@ public final class SplitIndex {
   }
 
   private boolean lists(WorkerState worker) {
+    return listed(worker) > 0;
+  }
+
+  /** At most so many of the splits that the latest round found on the peer are pending. */
+  public int listed(WorkerState worker) {
     IntList held = current.held.get(worker.name());
-    return held != null && !held.isEmpty();
+    return held == null ? 0 : held.size();
   }
 
   /** How much of these splits the peer's machine holds. */

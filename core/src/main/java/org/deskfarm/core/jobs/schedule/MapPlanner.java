@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.schedule;
 
+import static java.util.Objects.requireNonNull;
 import static org.deskfarm.core.jobs.layout.Crossings.PATIENT_SECONDS;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -46,6 +47,9 @@ final class MapPlanner {
 
   /** Far from a large job's end they may be larger, and then take about a tenth of what is left. */
   private static final double REBUILT_BYTES_PER_SECOND_LEFT = 1.5e6;
+
+  private static final int NEIGHBOURS_COMPARED = 2;
+  private static final int NEIGHBOURS_TRIED = 3;
 
   private static final int MOST_REBUILD_TRIES = 100;
   private static final long SMALL_INPUT_BYTES = 16_000_000;
@@ -188,7 +192,46 @@ final class MapPlanner {
       return null;
     }
     ZoneOutlook outlook = outlook(worker, backlog, mapSeconds, Reason.REBUILD);
-    return search.anywhere(outlook, backlog, offers -> best(offers, worker, outlook, backlog));
+    TaskName map = fromItsFloor(worker, outlook, backlog);
+    return map != null
+        ? map
+        : search.anywhere(outlook, backlog, offers -> best(offers, worker, outlook, backlog));
+  }
+
+  /**
+   * Splits drawn from a whole site would nearly all cross two floors' links. So a peer first helps
+   * one of its own floor's, that has much left.
+   */
+  private @Nullable TaskName fromItsFloor(
+      WorkerState worker, ZoneOutlook outlook, Backlog backlog) {
+    SplitSearch.Appetite appetite = appetite(worker, outlook, backlog);
+    for (int tries = 0; tries < NEIGHBOURS_TRIED; tries++) {
+      WorkerState fullest = null;
+      for (int i = 0; i < NEIGHBOURS_COMPARED; i++) {
+        WorkerState other = zones.anyOnFloorOf(worker);
+        if (other == null) {
+          return null;
+        }
+        fullest = fullest == null || index.listed(other) > index.listed(fullest) ? other : fullest;
+      }
+      var offers = search.held(requireNonNull(fullest), outlook, backlog, appetite);
+      TaskName map = best(worthFetching(offers, appetite), worker, outlook, backlog);
+      if (map != null) {
+        return map;
+      }
+    }
+    return null;
+  }
+
+  /** The last few splits of a peer are better mapped there, or together with other peers'. */
+  private static NavigableMap<MapOffer, IntList> worthFetching(
+      NavigableMap<MapOffer, IntList> offers, SplitSearch.Appetite appetite) {
+    var large = new TreeMap<>(offers);
+    large
+        .entrySet()
+        .removeIf(
+            each -> TOP_UP_PART * (long) each.getValue().size() < appetite.most(each.getKey()));
+    return large;
   }
 
   /** Of the map that was made up last. */
@@ -387,11 +430,11 @@ final class MapPlanner {
 
   /** While more such splits may yet be found, a small map would only be one more map. */
   private long worthStarting(long room, Backlog backlog) {
-    long least = sizer.leastBytes(backlog);
     if (!index.complete()) {
       return room + backlog.meanWeight() - 1;
     }
-    return plentiful(backlog, least) ? Math.min(room, least) / TOP_UP_PART : 0;
+    long least = Math.min(room, sizer.leastBytes(backlog));
+    return plentiful(backlog, least) ? least / TOP_UP_PART : 0;
   }
 
   private boolean stillOffered(int split, Judge judge, WorkerState worker, Backlog backlog) {

@@ -38,6 +38,7 @@ public final class Scheduler {
   private static final int UNHURRIED_SLOWDOWN = 4;
 
   private static final int REVIEWS_IN_THE_SLACK = 100;
+  private static final long UNHURRIED_SLACK_MILLIS = 30_000;
 
   private static final long LONGEST_REVIEW_GAP_MILLIS = 1_000;
 
@@ -214,7 +215,9 @@ public final class Scheduler {
     } else {
       runs.values().forEach(JobExecution::takeFirstIds);
     }
-    long gap = reviewGapMillis();
+    long slack = runs.values().stream().mapToLong(JobExecution::slackMillis).min().orElse(0);
+    context.sessionManager.unhurried(slack > UNHURRIED_SLACK_MILLIS);
+    long gap = reviewGapMillis(slack);
     if (!runs.isEmpty() && adopted() && context.now() - reviewedAt >= gap) {
       long since = Math.min(context.now() - reviewedAt, Math.max(gap, PAUSE_MILLIS));
       reviewedAt = context.now();
@@ -235,10 +238,9 @@ public final class Scheduler {
     runs.values().forEach(JobExecution::publish);
   }
 
-  private long reviewGapMillis() {
+  private long reviewGapMillis(long slack) {
     int peers = context.workers().size();
     long usual = peers / PEERS_PER_REVIEW_MILLI;
-    long slack = runs.values().stream().mapToLong(JobExecution::slackMillis).min().orElse(0);
     long unhurried = Math.min(slack / REVIEWS_IN_THE_SLACK, UNHURRIED_SLOWDOWN * usual);
     return Math.min(Math.max(usual, unhurried), LONGEST_REVIEW_GAP_MILLIS);
   }

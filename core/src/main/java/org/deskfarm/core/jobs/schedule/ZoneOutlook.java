@@ -52,9 +52,11 @@ record ZoneOutlook(
         && bands.divisible()) {
       return new MapOffer(Reason.OWN_FIRST, mine);
     } else if (stuck != 0) {
+      // A zone with no band has time to read it twice, and so needn't wait for the slower link.
+      int sent = own == 0 && (stuck & sendable) != 0 ? stuck & sendable : stuck;
       return new MapOffer(
           (holders & ~zone) == 0 ? Reason.SOLE_EXPORT : Reason.EXPORT,
-          bands.divisible() ? mine | stuck : open);
+          bands.divisible() ? mine | sent : open);
     } else if (bands.divisible() && mine != 0) {
       return once && (open & ~sendable) == 0
           ? new MapOffer(Reason.ALL_BANDS, open)

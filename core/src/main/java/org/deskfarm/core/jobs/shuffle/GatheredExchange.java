@@ -149,7 +149,7 @@ final class GatheredExchange implements RunExchange {
   @Override
   public void publish() {
     listings.forEach(BandListing::tick);
-    if (context.now() - rolesReviewedAt >= Math.max(ROLES_MILLIS, context.workers().size() / 4)) {
+    if (context.now() - rolesReviewedAt >= Math.max(ROLES_MILLIS, context.workers().size() / 2)) {
       rolesReviewedAt = context.now();
       reviewRoles();
     }

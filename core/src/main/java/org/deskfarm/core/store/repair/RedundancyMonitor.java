@@ -147,7 +147,8 @@ public final class RedundancyMonitor {
     }
   }
 
-  void tick(long now, long date, boolean shuffling) {
+  /** Only what running jobs wrote is looked at, unless it is the {@code othersTurn}. */
+  void tick(long now, long date, boolean shuffling, boolean othersTurn) {
     this.shuffling = shuffling;
     int slowdown = shuffling ? SHUFFLING_SLOWDOWN : 1;
     jobsDue = jobsDue(date);
@@ -162,6 +163,9 @@ public final class RedundancyMonitor {
       suspectWork(member.peer);
     }
     inspectWork(now);
+    if (!othersTurn) {
+      return;
+    }
     allSuspected = false;
     looks = 0;
     inspectWhatIsReadByDay(LOOKS_PER_TICK / slowdown / 2);

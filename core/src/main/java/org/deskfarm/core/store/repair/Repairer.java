@@ -53,6 +53,9 @@ public final class Repairer {
   /** Runs wait for the same depots, so a few tell that those are busy. */
   private static final int RENEWAL_WAITS = 6;
 
+  /** Beside a large job, other work waits a millisecond between its turns for so many peers. */
+  private static final int PEERS_PER_YIELDED_MILLI = 10;
+
   /** Where few peers fit, a search looks at them all. A line ends its turn once past so many. */
   private static final int WIDE_LOOKS_PER_MILLI = 30;
 
@@ -106,6 +109,11 @@ public final class Repairer {
   private long lullAt;
   private long tickedAt;
   private long mostLooks;
+
+  /** Whether what {@link #givesWay} may be worked on until the next tick. */
+  private boolean othersTurn = true;
+
+  private long othersTurnAt = Long.MIN_VALUE;
 
   public Repairer(
       Recorder recorder,
@@ -201,13 +209,17 @@ public final class Repairer {
 
     underway.giveUpOnHopeless();
     verifier.giveUpOnHopeless();
-    evictor.tick(now);
+    othersTurn = !shuffling || now >= othersTurnAt;
+    if (othersTurn) {
+      othersTurnAt = now + members.reconciledCount() / PEERS_PER_YIELDED_MILLI;
+      evictor.tick(now);
+    }
     regrouper.tick();
     decommissions.tick();
     anySpareRoom =
         members.everyReconciled().stream().anyMatch(each -> placer.headroom.hasSpare(each, 0));
     demands.tick(now);
-    monitor.tick(now, loop.wallClock(), shuffling);
+    monitor.tick(now, loop.wallClock(), shuffling, othersTurn);
     beginPasses(now);
     pass();
     trace.tick(now);
@@ -253,6 +265,7 @@ public final class Repairer {
     for (RepairQueue.Line line : queue.lines()) {
       if (line.size() > 0
           && !yields(line)
+          && (othersTurn || !givesWay(line))
           && (anySpareRoom || !line.need.optional())
           && !bookedOut.contains(line)) {
         pass(line);
@@ -265,9 +278,7 @@ public final class Repairer {
     int mostWaits = line.need == Need.RENEWAL ? RENEWAL_WAITS : WAITS;
     boolean linksAlone = true;
     long looked = placer.looksBeyondSamples();
-    // A large job needs the leader, so what is not its own or close to loss gets less of that.
-    boolean givesWay =
-        shuffling && !line.need.urgent() && line.need != Need.RENEWAL;
+    boolean givesWay = givesWay(line);
     int mostTries = givesWay ? TRIES_BESIDE_A_JOB : TRIES;
     for (int tries = Math.min(mostTries, line.size()); tries > 0 && waits < mostWaits; tries--) {
       long id = queue.take(line);
@@ -304,11 +315,8 @@ public final class Repairer {
     return table.contains(id) && locator.rebuildable(id) && orderAtOnce(id, _ -> true);
   }
 
-  /** Onto a peer that could use it where it lies. */
   private boolean restoreForJob(long id) {
-    return demands.apartFromJobs(id) != Demand.TRASH
-        && orderAtOnce(
-            id, member -> member.session.info().getSlots() > 0 && placer.balance.hasRoom(member));
+    return demands.apartFromJobs(id) != Demand.TRASH && orderAtOnce(id, placer.balance::hasRoom);
   }
 
   /** For an object that something waits for. Returns whether a copy is on its way. */
@@ -496,6 +504,14 @@ public final class Repairer {
 
   private boolean mostlyAway() {
     return members.reconciledCount() * 2 < catalogue.peers.members();
+  }
+
+  /** A large job needs the leader, so what is not its own or close to loss gets less of that. */
+  private boolean givesWay(RepairQueue.Line line) {
+    return shuffling
+        && line.need != Need.LAST_COPY
+        && line.need != Need.LAST_MAP_OUTPUT
+        && line.need != Need.RENEWAL;
   }
 
   /** Whether this line has to wait for the running jobs. */

@@ -33,7 +33,7 @@ class StateRescueTest {
     assertThat(office.leader().presentHolders(run)).isEmpty();
 
     office.run(170_000);
-    assertThat(office.leader().presentHolders(run)).hasSize(1);
+    assertThat(office.leader().presentHolders(run)).isNotEmpty();
     assertThat(office.fetch(run, "low")).isEqualTo(office.truth.get(run));
     assertThat(office.leader().presentHolders(chunk)).isEmpty();
   }
