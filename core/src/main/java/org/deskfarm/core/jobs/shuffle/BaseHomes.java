@@ -26,6 +26,9 @@ final class BaseHomes {
   private static final double FROM_OWN_SITE = 4;
   private static final double FROM_AFAR = 40;
 
+  /** Disks fill a site at a time, so a full one's output is likely to leave that. */
+  private static final double OUTPUT_SENT_AWAY = FROM_AFAR / 3;
+
   /** A holder with this many times its share takes no more: other peers fetch the rest. */
   private static final double OVERLOAD = 1.5;
 
@@ -61,7 +64,10 @@ final class BaseHomes {
       loads.put(home.getKey(), (double) home.getValue().stream().mapToLong(sizes::bytes).sum());
       all += loads.getDouble(home.getKey());
     }
-    double most = OVERLOAD * all / Math.max(1, workers.stream().mapToInt(WorkerState::slots).sum());
+    long usual = sizes.mean();
+    int slots =
+        workers.stream().filter(each -> hasRoom(each, usual)).mapToInt(WorkerState::slots).sum();
+    double most = OVERLOAD * all / Math.max(1, slots);
     Map<Integer, WorkerState> chosen = new LinkedHashMap<>();
     for (int range :
         homeless.stream().sorted(Comparator.comparingLong(range -> -sizes.bytes(range))).toList()) {
@@ -78,7 +84,8 @@ final class BaseHomes {
         }
         double end =
             loads.getDouble(worker) / worker.slots()
-                + runs.stream().mapToDouble(run -> run.fetching(holder)).sum();
+                + runs.stream().mapToDouble(run -> run.fetching(holder)).sum()
+                + (hasRoom(worker, usual) ? 0 : OUTPUT_SENT_AWAY * sizes.bytes(range));
         best = end < soonest ? worker : best;
         soonest = Math.min(soonest, end);
       }
@@ -88,6 +95,10 @@ final class BaseHomes {
       }
     }
     return chosen;
+  }
+
+  private static boolean hasRoom(WorkerState worker, long bytes) {
+    return worker.session.disk().getFreeBytes() > bytes;
   }
 
   /** Whether the peer lacks some of a range's runs, and its own floor has them all. */
