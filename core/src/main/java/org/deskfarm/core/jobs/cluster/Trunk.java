@@ -70,9 +70,6 @@ final class Trunk {
    */
   private static final long OVERRUN_MILLIS = 250;
 
-  /** A large job names its senders again about once a second. */
-  private static final long EXPECTED_MILLIS = 2_000;
-
   private static final long DRAINING_MILLIS = 3_000;
 
   /** By side and then peer, the latest use of those that have any. */
@@ -81,7 +78,7 @@ final class Trunk {
   /** By side and then name, those that are about to send, and when that was last said. */
   private final Map<String, Map<String, Long>> expected = new TreeMap<>();
 
-  /** By side, while any are expected there. */
+  /** By side, while any send from there. */
   private final Map<String, Double> overbooking = new TreeMap<>();
 
   /** By side, when the link will have carried all that has been sent. */
@@ -229,9 +226,9 @@ final class Trunk {
     }
     windowStart = now;
     heldBack = false;
-    expected.values().forEach(side -> side.values().removeIf(at -> now - at > EXPECTED_MILLIS));
+    expected.values().forEach(side -> side.values().removeIf(at -> now - at > WINDOW_MILLIS));
     expected.values().removeIf(Map::isEmpty);
-    overbooking.keySet().retainAll(expected.keySet());
+    overbooking.keySet().removeIf(side -> usesOn(side).isEmpty());
     expected.keySet().forEach(side -> overbooking.put(side, nextOverbooking(side, now)));
     inflow.clear();
     farDelays.clear();

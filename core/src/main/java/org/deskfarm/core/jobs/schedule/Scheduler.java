@@ -37,6 +37,9 @@ public final class Scheduler {
   /** While every job has minutes of maps to go, reviews are up to so many times further apart. */
   private static final int UNHURRIED_SLOWDOWN = 4;
 
+  /** Senders that a review has named to the trunk are forgotten after a second. */
+  private static final long UNHURRIED_GAP_MILLIS = 800;
+
   private static final int REVIEWS_IN_THE_SLACK = 100;
   private static final long UNHURRIED_SLACK_MILLIS = 30_000;
 
@@ -241,7 +244,7 @@ public final class Scheduler {
   private long reviewGapMillis(long slack) {
     int peers = context.workers().size();
     long usual = peers / PEERS_PER_REVIEW_MILLI;
-    long unhurried = Math.min(slack / REVIEWS_IN_THE_SLACK, UNHURRIED_SLOWDOWN * usual);
+    long unhurried = Math.min(slack / REVIEWS_IN_THE_SLACK, Math.min(UNHURRIED_SLOWDOWN * usual, UNHURRIED_GAP_MILLIS));
     return Math.min(Math.max(usual, unhurried), LONGEST_REVIEW_GAP_MILLIS);
   }
 
