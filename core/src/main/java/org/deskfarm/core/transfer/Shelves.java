@@ -1,6 +1,5 @@
 package org.deskfarm.core.transfer;
 
-import java.util.stream.DoubleStream;
 import static org.deskfarm.format.Replication.COPIES;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.DoubleStream;
 import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Depot;
@@ -228,7 +228,10 @@ public final class Shelves {
                 paces.values().stream()
                     .filter(pace -> pace.until >= now)
                     .mapToDouble(Pace::millisPerMegabyte),
-                writes.stream().mapToDouble(write -> (now - write.beganAt) / write.megabytes).max().stream())
+                writes.stream()
+                    .mapToDouble(write -> (now - write.beganAt) / write.megabytes)
+                    .max()
+                    .stream())
             .min()
             .orElse(0);
   }

@@ -11,8 +11,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
@@ -71,6 +73,9 @@ public final class SplitIndex {
   /** Later rounds only find what has changed, so they look up no more than this at once. */
   private static final int RESURVEY_BUDGET = 2_500;
 
+  /** With more splits a round takes over ten seconds, and in a company a quarter of an hour. */
+  private static final int MANY_SPLITS = 250_000;
+
   /** Pending splits by their holders, as one round of the survey found them. */
   private static final class Round {
     final Map<String, IntArrayList> held = new HashMap<>();
@@ -91,6 +96,8 @@ public final class SplitIndex {
 
   /** The holders of the splits that were checked for the map that is being made up. */
   private final Int2ObjectMap<List<Session>> checked = new Int2ObjectOpenHashMap<>();
+
+  private final SequencedSet<Session> newcomers = new LinkedHashSet<>();
 
   private final int blockSize;
   private final int blocks;
@@ -133,8 +140,33 @@ public final class SplitIndex {
     stale = true;
   }
 
+  /**
+   * What it holds of a large input is looked up at once, unless nearly all of the first round is
+   * still to come.
+   */
+  public void joined(Session peer) {
+    if (entries.length > MANY_SPLITS && (complete() || cursor > entries.length / 10)) {
+      newcomers.add(peer);
+    }
+  }
+
+  public void left(Session peer) {
+    newcomers.remove(peer);
+  }
+
   /** Looks up at most {@code budget} splits, and returns how many it did. */
   public int survey(Backlog backlog, int budget) {
+    Session newcomer =
+        complete() && budget >= RESURVEY_BUDGET && !backlog.isEmpty()
+            ? newcomers.stream().filter(context.store::reconciled).findFirst().orElse(null)
+            : null;
+    if (newcomer != null) {
+      newcomers.remove(newcomer);
+      int found = list(newcomer, backlog);
+      if (found > 0) {
+        return found;
+      }
+    }
     if ((cursor == 0 && !stale && context.now() - surveyedAt < RESURVEY_MILLIS)
         || (complete() && backlog.isEmpty() && stranded.isEmpty() && count(_ -> true) == 0)) {
       return 0;
@@ -165,6 +197,29 @@ public final class SplitIndex {
       next = new Round();
     }
     return (int) (work / SKIPS_PER_LOOKUP);
+  }
+
+  /** Returns how many pending splits it holds. */
+  private int list(Session peer, Backlog backlog) {
+    var held = new IntArrayList();
+    context
+        .store
+        .chunksOn(peer.name())
+        .mapToInt(job.splits::likelySplitOf)
+        .filter(split -> split >= 0 && backlog.pending(split) != 0)
+        .forEach(
+            split -> {
+              List<Session> holders = holders(split);
+              held.add(rank(peer, holders) << SPLIT_BITS | split);
+              note(split, zonesOf(holders), true);
+            });
+    if (!held.isEmpty()) {
+      for (Round round : List.of(current, next)) {
+        round.held.computeIfAbsent(peer.name(), _ -> new IntArrayList()).addAll(held);
+        round.sorted.remove(peer.name());
+      }
+    }
+    return held.size();
   }
 
   /** Those of these splits that are pending again shouldn't wait for the survey. */
@@ -280,7 +335,7 @@ public final class SplitIndex {
     Round round = current.held.containsKey(peer) ? current : next;
     IntArrayList listed = round.held.getOrDefault(peer, new IntArrayList());
     if (round.sorted.add(peer)) {
-      listed.unstableSort(null);
+      sortWithoutRepeats(listed);
     }
     int[] all = listed.elements();
     int size = listed.size();
@@ -294,6 +349,18 @@ public final class SplitIndex {
     listed.removeElements(pending, seen);
     to.addElements(to.size(), all, 0, pending);
     context.splitsPassed += seen;
+  }
+
+  private static void sortWithoutRepeats(IntArrayList list) {
+    list.unstableSort(null);
+    int[] all = list.elements();
+    int kept = Math.min(1, list.size());
+    for (int i = 1, size = list.size(); i < size; i++) {
+      if (all[i] != all[kept - 1]) {
+        all[kept++] = all[i];
+      }
+    }
+    list.size(kept);
   }
 
   /** How many splits can be neither read nor rebuilt. */
@@ -323,10 +390,7 @@ public final class SplitIndex {
       checked.clear();
     }
     checked.put(split, holders);
-    int reach = 0;
-    for (int i = 0, count = holders.size(); i < count; i++) {
-      reach |= zones.bit(holders.get(i).floor());
-    }
+    int reach = zonesOf(holders);
     note(split, reach, (reach != 0 && job.splits.likelyReadsOneObject(split)) || readable(split));
     return reach(split);
   }
@@ -352,18 +416,31 @@ public final class SplitIndex {
         || holders(split).stream().anyMatch(holder -> Floors.contains(zone, holder.floor()));
   }
 
-  private void enter(int split, Round round) {
-    Session[] holders = holders(split).toArray(new Session[0]);
+  private int zonesOf(List<Session> holders) {
     int reach = 0;
-    for (Session peer : holders) {
-      int rivals = -1;
-      for (Session other : holders) {
-        rivals += peer.sharesFloorWith(other) ? 1 : 0;
-      }
-      int rank =
-          holders.length <= SCARCE_HOLDERS
-              ? holders.length - SCARCE_HOLDERS - 1
-              : Math.min(rivals, MOST_RIVALS);
+    for (int i = 0, count = holders.size(); i < count; i++) {
+      reach |= zones.bit(holders.get(i).floor());
+    }
+    return reach;
+  }
+
+  private static int rank(Session peer, List<Session> holders) {
+    int count = holders.size();
+    if (count <= SCARCE_HOLDERS) {
+      return count - SCARCE_HOLDERS - 1;
+    }
+    int rivals = -1;
+    for (int i = 0; i < count; i++) {
+      rivals += peer.sharesFloorWith(holders.get(i)) ? 1 : 0;
+    }
+    return Math.min(rivals, MOST_RIVALS);
+  }
+
+  private void enter(int split, Round round) {
+    List<Session> holders = holders(split);
+    int reach = 0;
+    for (int i = 0, count = holders.size(); i < count; i++) {
+      Session peer = holders.get(i);
       Holder holder = round.holders.get(peer);
       if (holder == null) {
         holder =
@@ -372,7 +449,7 @@ public final class SplitIndex {
                 round.held.computeIfAbsent(peer.name(), _ -> new IntArrayList()));
         round.holders.put(peer, holder);
       }
-      holder.held.add(rank << SPLIT_BITS | split);
+      holder.held.add(rank(peer, holders) << SPLIT_BITS | split);
       reach |= holder.zone;
     }
     // Only a split that has given trouble is worth the look at the other chunks that it needs.

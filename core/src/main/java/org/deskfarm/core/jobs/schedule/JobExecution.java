@@ -274,7 +274,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   }
 
   void joined(WorkerState worker) {
-    planner.peersChanged();
+    planner.joined(worker);
     exchange.joined(worker);
   }
 
@@ -335,7 +335,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   /** Of any peer, whether or not it has slots. */
   void peerLeft(Session peer) {
     exchange.holderLeft(peer);
-    planner.peersChanged();
+    planner.peerLeft(peer);
   }
 
   void noteAbsence(int peers, long lostMillis) {

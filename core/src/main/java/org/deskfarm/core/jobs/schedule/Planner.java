@@ -24,6 +24,7 @@ import org.deskfarm.core.jobs.shuffle.Homes;
 import org.deskfarm.core.jobs.shuffle.RunExchange;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.Replication;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.BandMove;
@@ -206,8 +207,14 @@ final class Planner {
     blocklist.expel(peer);
   }
 
-  void peersChanged() {
+  void joined(WorkerState worker) {
     index.invalidate();
+    index.joined(worker.session);
+  }
+
+  void peerLeft(Session peer) {
+    index.invalidate();
+    index.left(peer);
   }
 
   /** How long the pending and the leased maps will take at least. */

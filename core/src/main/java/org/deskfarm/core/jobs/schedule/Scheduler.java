@@ -244,7 +244,10 @@ public final class Scheduler {
   private long reviewGapMillis(long slack) {
     int peers = context.workers().size();
     long usual = peers / PEERS_PER_REVIEW_MILLI;
-    long unhurried = Math.min(slack / REVIEWS_IN_THE_SLACK, Math.min(UNHURRIED_SLOWDOWN * usual, UNHURRIED_GAP_MILLIS));
+    long unhurried =
+        Math.min(
+            slack / REVIEWS_IN_THE_SLACK,
+            Math.min(UNHURRIED_SLOWDOWN * usual, UNHURRIED_GAP_MILLIS));
     return Math.min(Math.max(usual, unhurried), LONGEST_REVIEW_GAP_MILLIS);
   }
 

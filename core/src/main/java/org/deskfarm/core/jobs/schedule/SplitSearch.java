@@ -1,10 +1,10 @@
 package org.deskfarm.core.jobs.schedule;
 
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -223,7 +223,8 @@ final class SplitSearch {
     return new Found(sort(some, count, outlook, backlog, false).offers, context.now() + millis);
   }
 
-  private Sorting sort(int[] splits, int count, ZoneOutlook outlook, Backlog backlog, boolean byKindToo) {
+  private Sorting sort(
+      int[] splits, int count, ZoneOutlook outlook, Backlog backlog, boolean byKindToo) {
     NavigableMap<MapOffer, IntList> offers = new TreeMap<>();
     Map<Long, Kind> kinds = new LinkedHashMap<>();
     @Nullable Kind[] recent = new Kind[1 << KIND_SLOT_BITS];

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.PackedManifest;
@@ -80,6 +82,9 @@ public final class JobInput {
   private final @Nullable PlainFile[] plainFiles;
 
   private final int stretchBits;
+
+  /** By their first objects, once that has been asked for. */
+  private @Nullable NavigableMap<Long, PlainFile> longFiles;
 
   /** By stretch of splits, the file that was last found there. */
   private final int[] likelyFiles;
@@ -247,6 +252,30 @@ public final class JobInput {
   /** The same for whether that is all that it reads. */
   public boolean likelyReadsOneObject(int split) {
     return (plainFile(split) != null || selfContained(split)) && vector(split) == 0;
+  }
+
+  /**
+   * The split that reads an object, or -1. It knows only those of long files whose objects' ids
+   * follow each other, as those of one put do.
+   */
+  public int likelySplitOf(long object) {
+    if (longFiles == null) {
+      longFiles = new TreeMap<>();
+      for (int file = 0; file < files.count(); file++) {
+        PlainFile plain =
+            fileStarts.length(file) < LONG_FILE_CHUNKS ? null : plainFile(fileStarts.get(file));
+        if (plain != null) {
+          longFiles.put(plain.manifest.likelyObject(0), plain);
+        }
+      }
+    }
+    var file = longFiles.floorEntry(object);
+    long chunk = file == null ? -1 : object - file.getKey();
+    return file != null
+            && chunk < file.getValue().to - file.getValue().from
+            && file.getValue().manifest.likelyObject((int) chunk) == object
+        ? file.getValue().from + (int) chunk
+        : -1;
   }
 
   private long bytes(Place place) {

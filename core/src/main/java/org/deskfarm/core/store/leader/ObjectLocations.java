@@ -29,6 +29,9 @@ public interface ObjectLocations {
   /** The runs and the uncommitted chunks of which this peer has a copy. */
   LongStream taskOutputsOn(String peer);
 
+  /** The chunks that were put, of which this peer has a copy. */
+  LongStream chunksOn(String peer);
+
   /** The holders of those blocks of the object's parity group that no present peer has. */
   List<String> awayHoldersOfGroup(long object);
 

@@ -157,6 +157,12 @@ final class StoreForJobs implements ObjectLocations {
   }
 
   @Override
+  public LongStream chunksOn(String name) {
+    PeerRecord peer = catalogue.peers.named(name);
+    return peer == null ? LongStream.empty() : catalogue.objects.objectsOf(peer, ObjectPurpose.PUT);
+  }
+
+  @Override
   public List<Contact> advise(Place wish, Session writer) {
     return placer.advise(wish.toBuilder().addHolders(writer.name()).build(), writer.floor());
   }

@@ -161,6 +161,16 @@ public final class Placer {
     return best != null ? best : best(members.everyReconciled(), fits, rank, load);
   }
 
+  /** The best of these peers alone. */
+  public @Nullable Member chooseAmong(
+      long size,
+      List<Member> candidates,
+      Predicate<Member> eligible,
+      ToLongFunction<Member> rank,
+      Member.Load load) {
+    return best(candidates, fits(size, eligible), rank, load);
+  }
+
   /** How many peers it has looked at so far, for want of one that fits in a sample. */
   public long looksBeyondSamples() {
     return looksBeyondSamples;

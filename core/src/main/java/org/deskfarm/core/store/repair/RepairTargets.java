@@ -112,21 +112,26 @@ final class RepairTargets {
       // Such runs fill the uplinks, which a copy within a source's switch doesn't use.
       boolean beside =
           present.stream().anyMatch(any -> sources.onSwitch(any.peer) < present.size());
-      return placer.choose(
-          table.size(id),
+      List<Member> nominees =
           beside
               ? present.stream()
                   .flatMap(source -> members.sampleBeside(source.peer).stream())
                   .toList()
-              : members.sampleMissed(sources.eachFloor()),
-          member -> holders.onPeer(member.peer) == 0 && eligible.test(member),
+              : members.sampleMissed(sources.eachFloor());
+      Predicate<Member> free = member -> holders.onPeer(member.peer) == 0 && eligible.test(member);
+      ToLongFunction<Member> rank =
           member ->
               Spread.rank(
                   holders.onMachine(member.peer) + sources.onMachine(member.peer),
                   sources.distance(member.peer),
                   (sources.onSwitch(member.peer) > 0) == beside ? 0 : 1,
-                  ready.test(member) ? 0 : 1),
-          Member.Load.MAP_OUTPUT);
+                  ready.test(member) ? 0 : 1);
+      long size = table.size(id);
+      // No peer of another floor or switch could do better than these two ranks.
+      Member near = placer.chooseAmong(size, nominees, free, rank, Member.Load.MAP_OUTPUT);
+      return near != null && rank.applyAsLong(near) <= Spread.rank(0, 0, 0, 1)
+          ? near
+          : placer.choose(size, nominees, free, rank, Member.Load.MAP_OUTPUT);
     }
     // A job can't wait for absent holders, so those that are present count for more.
     int live = mapOutput ? COPIES : 0;

@@ -299,7 +299,8 @@ public final class Repairer {
         queue.put(id, line);
         waits++;
       }
-      linksAlone &= outcome == Outcome.LINKS_BOOKED;
+      // A large run takes its target seconds, so it too waits for time to pass.
+      linksAlone &= outcome == Outcome.LINKS_BOOKED || Placer.isLargeRun(table, id);
       if (placer.looksBeyondSamples() > Math.max(looked, mostLooks) && line.need.optional()) {
         bookedOut.add(line);
         return;

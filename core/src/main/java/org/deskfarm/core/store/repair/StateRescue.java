@@ -78,7 +78,8 @@ final class StateRescue {
   private boolean isToBeRebuilt(long run) {
     return catalogue.objects.contains(run)
         && !underway.busy(run)
-        && !catalogue.objects.anyHolder(run, peer -> members.around(peer) || members.isAwaited(peer))
+        && !catalogue.objects.anyHolder(
+            run, peer -> members.around(peer) || members.isAwaited(peer))
         && locator.rebuildable(run);
   }
 }

@@ -1,10 +1,10 @@
 package org.deskfarm.core.store.state;
 
-import it.unimi.dsi.fastutil.longs.LongList;
 import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.OnAJobLog;
@@ -37,6 +39,25 @@ class MachineInAStormTest extends OnAJobLog {
     holders.put(job.splits.object(2), List.of(third));
 
     assertThat(offeredToTheFirst(job)).containsExactly(2, 1, 0);
+  }
+
+  @Test
+  void aPeerThatComesInMidJobIsOfferedAllThatItHoldsOfALargeInputAtOnce() {
+    put(ANN, "/in", 260_000);
+    LoggedJob job = jobs.running(submit(ANN, job("/in", "/out").setMaps(1)));
+    var index = new SplitIndex(job, context);
+    var backlog = new Backlog(job);
+    while (!index.complete()) {
+      index.survey(backlog, 1_000_000);
+    }
+    Session late = join("late", 2);
+    int[] splits = IntStream.range(0, 26).map(i -> i * 10_000).toArray();
+    Arrays.stream(splits).forEach(split -> holders.put(job.splits.object(split), List.of(late)));
+
+    index.joined(late);
+    index.survey(backlog, 15_000);
+
+    assertThat(index.near(context.worker(late), backlog)).containsExactly(splits);
   }
 
   @Test
@@ -87,7 +108,8 @@ class MachineInAStormTest extends OnAJobLog {
     InvocationHandler answers =
         (_, method, arguments) ->
             switch (method.getName()) {
-              case "presentHolders" -> holders.get((Long) arguments[0]);
+              case "presentHolders" -> holders.getOrDefault((Long) arguments[0], List.of(first));
+              case "chunksOn" -> holders.keySet().stream().mapToLong(Long::longValue);
               case "departureRate" -> storm ? 0.3 : 0.0;
               case "reconciled" -> true;
               case "spared" -> false;
