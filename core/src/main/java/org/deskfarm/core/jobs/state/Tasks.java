@@ -1,7 +1,6 @@
 package org.deskfarm.core.jobs.state;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.Chunk;
@@ -40,10 +39,19 @@ public final class Tasks {
     }
     boolean shareBand =
         one.getBands() == 0 || other.getBands() == 0 || (one.getBands() & other.getBands()) != 0;
-    return shareBand
-        && one.getSplits(0) <= other.getSplitsList().getLast()
-        && one.getSplitsList().stream()
-            .anyMatch(split -> Collections.binarySearch(other.getSplitsList(), split) >= 0);
+    int ones = one.getSplitsCount();
+    int others = other.getSplitsCount();
+    for (int i = 0, j = 0; shareBand && i < ones && j < others; ) {
+      int order = one.getSplits(i) - other.getSplits(j);
+      if (order == 0) {
+        return true;
+      } else if (order < 0) {
+        i++;
+      } else {
+        j++;
+      }
+    }
+    return false;
   }
 
   /** All that a task wrote. */
