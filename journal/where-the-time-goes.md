@@ -200,3 +200,7 @@ None of the three shows in the model or on one machine, and the last run kept no
 
 **The question, written before the run:** with 10 GB on each PC and disks of 100 MiB/s, has anything been gained on 0.5.0, and does the queue for syncs help or harm?
 The model expects no gain: 61.6 s calm, and 90.3 with a crash of 30%. One machine can't cap forty disks and ports apart.
+
+## The Fleet, with longer leases and a storm's queues mended
+
+**The question, written before the run:** do the cures that the traces suggested work on 1,000 real peers? And on Load, what do reading ahead and a clustered table gain?
