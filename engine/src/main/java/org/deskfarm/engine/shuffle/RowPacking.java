@@ -71,7 +71,8 @@ final class RowPacking {
       Part part = parts.get(i);
       if (part.column < from || part.column >= to) {
         continue;
-      } else if (part.mask == 0) {
+      }
+      if (part.mask == 0) {
         Arrays.fill(columns[part.column], 0, count, bases[part.column]);
       } else {
         unpack(part, bases[part.column], packed[part.word], count, columns[part.column]);
