@@ -169,6 +169,27 @@ final class TableUpkeepIT extends WithTwins {
     }
   }
 
+  @Test
+  void aSmallChangeLeavesOtherPartsVectorsAlone() throws Exception {
+    String create = "CREATE TABLE '/many' %s AS SELECT i AS id FROM range(300000) t(i)";
+    twins.sql(create.formatted("CLUSTER BY id"), "--one-task=100kB");
+    twins.plain.run(create.formatted(""));
+    twins.change("DELETE FROM '/many' WHERE id % 5 = 0", List.of());
+    long before = sizeOf("/many");
+    long written = 0;
+    for (int id = 1; id < 10; id++) {
+      String delete = "DELETE FROM '/many' WHERE id = " + id;
+      written += written("sql", delete, "--one-task=2kB");
+      twins.plain.run(delete);
+    }
+    twins.assertSameRows("/many", List.of());
+    long all = written("sql", "DELETE FROM '/many' WHERE id % 100 = 11");
+    twins.plain.run("DELETE FROM '/many' WHERE id % 100 = 11");
+    assertThat(written).isLessThan(2 * all);
+    assertThat(sizeOf("/many")).isLessThan(before + all / 2);
+    twins.assertSameRows("/many", List.of());
+  }
+
   /** Ten times the usual corrections and share, for a tenth of the nights. */
   @ParameterizedTest
   @ValueSource(strings = {"", "CLUSTER BY policy"})

@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One try at planning a change to a declared table. It sees each table once. */
 final class ChangeDraft {
+  /** Rewriting vectors of so small a part of a task's worth costs less than choosing among them. */
+  private static final int SLIGHT_PART = 64;
+
   private final Queries queries;
   private final QueryPlanner planner;
   private final QueryDrafter drafter;
@@ -81,7 +84,7 @@ final class ChangeDraft {
                 .formatted(create.path(), key.getName(), SqlTypes.spell(SqlTypes.of(key))));
       }
     }
-    return submit(table, Insertion.of(rows), Optional.empty(), erased, change)
+    return submit(table, Insertion.of(rows), List.of(), erased, change)
         .setReplace(create.replaces())
         .build();
   }
@@ -114,8 +117,7 @@ final class ChangeDraft {
             .formatted(
                 String.join(
                     ", ", Collections.nCopies(table.definition().getColumnsCount(), "NULL")));
-    return submit(
-            table, Insertion.of(none), Optional.empty(), ErasedKeys.NONE, TableChange.newBuilder())
+    return submit(table, Insertion.of(none), List.of(), ErasedKeys.NONE, TableChange.newBuilder())
         .setReplace(view.replaces())
         .build();
   }
@@ -156,8 +158,11 @@ final class ChangeDraft {
       throws IOException, InterruptedException {
     ChangedTable table = stored.spelled();
     drafter.showHidden(stored.path(), table.nameWithHidden(), false, read);
-    Optional<String> vectors = stored.vectorsPath().filter(_ -> rows.kills());
-    openSideFiles(stored, vectors);
+    List<ChangeQuery.Vectors> vectors =
+        rows.kills() ? stored.vectors(statement.limits().getTaskBytes() / SLIGHT_PART) : List.of();
+    for (ChangeQuery.Vectors folder : vectors) {
+      openSideFiles(stored, folder.path());
+    }
     BitSet retired = ChunkRuns.unpack(change.getRetiredList());
     retired.or(stored.goneWithVectors());
     change
@@ -168,8 +173,12 @@ final class ChangeDraft {
   }
 
   ErasedKeys erasedKeys(StoredTable stored) throws IOException, InterruptedException {
-    openSideFiles(stored, stored.erasedKeysPath());
-    return stored.erasedKeysPath().map(ErasedKeys::storedIn).orElse(ErasedKeys.NONE);
+    Optional<String> folder = stored.erasedKeysPath();
+    if (folder.isEmpty()) {
+      return ErasedKeys.NONE;
+    }
+    openSideFiles(stored, folder.get());
+    return ErasedKeys.storedIn(folder.get());
   }
 
   /** Gives a table its {@link ChangedTable#nameWithDead}, for a query of just these parts. */
@@ -188,12 +197,10 @@ final class ChangeDraft {
         "a query of the keys failed");
   }
 
-  private void openSideFiles(StoredTable stored, Optional<String> folder)
+  private void openSideFiles(StoredTable stored, String folder)
       throws IOException, InterruptedException {
     try {
-      if (folder.isPresent()) {
-        var _ = drafter.filesOf(folder.get());
-      }
+      var _ = drafter.filesOf(folder);
     } catch (Refused refused) {
       throw refused.reason() == Refusal.Reason.NOT_FOUND ? Tables.changed(stored.path()) : refused;
     }
@@ -202,7 +209,7 @@ final class ChangeDraft {
   private SubmitJob.Builder submit(
       ChangedTable table,
       RowChanges rows,
-      Optional<String> vectors,
+      List<ChangeQuery.Vectors> vectors,
       ErasedKeys erased,
       TableChange.Builder change)
       throws IOException, InterruptedException {

@@ -1,18 +1,24 @@
 package org.deskfarm.client.table;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.deskfarm.client.get.NotATable;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Spellings;
+import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
-import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TableHead;
 import org.deskfarm.format.wire.TypedColumn;
 import org.deskfarm.query.SqlText;
 import org.deskfarm.query.SqlTypes;
+import org.deskfarm.sql.change.ChangeQuery;
 import org.deskfarm.sql.change.ChangedTable;
 
 /** One version of a declared table, as a client has opened it. */
@@ -49,19 +55,45 @@ record StoredTable(String path, TableHead head, TableDescription files) {
         .toList();
   }
 
-  Optional<String> vectorsPath() {
-    return sideFolder(TableFile.KindCase.VECTORS);
+  /**
+   * A change rewrites the latest folders, back to the oldest that isn't far larger than all that
+   * follow it. So they stay few, and a small change to a large table seldom writes much.
+   *
+   * @param slightBytes so much may be rewritten at any time
+   */
+  List<ChangeQuery.Vectors> vectors(long slightBytes) {
+    Map<String, Long> sizes =
+        files.sideFiles().stream()
+            .collect(
+                Collectors.groupingBy(
+                    file -> Paths.parent(file.getPath()),
+                    Collectors.summingLong(file -> file.getManifest().getSize())));
+    List<String> folders =
+        head.getVectorsList().stream()
+            .map(each -> sideFolder(TableNames.vectors(each.getCommit())))
+            .toList();
+    long later =
+        slightBytes + folders.stream().mapToLong(each -> requireNonNull(sizes.get(each))).sum();
+    boolean rewritten = false;
+    List<ChangeQuery.Vectors> vectors = new ArrayList<>();
+    for (String folder : folders) {
+      long size = requireNonNull(sizes.get(folder));
+      later -= size;
+      rewritten |= size <= 2 * later;
+      vectors.add(new ChangeQuery.Vectors(folder, rewritten));
+    }
+    return vectors;
   }
 
   Optional<String> erasedKeysPath() {
-    return sideFolder(TableFile.KindCase.ERASED_KEYS);
+    return head.getErasedKeys().getFiles() == 0
+        ? Optional.empty()
+        : Optional.of(sideFolder(TableNames.erasedKeys(head.getErasedKeys().getCommit())));
   }
 
-  private Optional<String> sideFolder(TableFile.KindCase kind) {
-    return files.sideFiles().stream()
-        .filter(file -> file.getManifest().getTable().getKindCase() == kind)
-        .findFirst()
-        .map(file -> Paths.parent(file.getPath()));
+  /** Its path, as the store spells it. */
+  private String sideFolder(String name) {
+    return Paths.join(Paths.parent(Paths.parent(files.sideFiles().getFirst().getPath())), name);
   }
 
   /** Whether a key has the same digest in both. */

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.deskfarm.format.declared.ChangeColumns.Fate;
 import org.deskfarm.format.declared.ClusterHashes;
@@ -20,11 +19,19 @@ public final class ChangeQuery {
   /**
    * What a change reads beside the rows.
    *
-   * @param vectors the path of the table's vectors, if it has any
+   * @param vectors the table's folders of them, the oldest first
    * @param erased the keys that no row may be born with
    * @param notesErased whether it stores those anew
    */
-  public record Beside(Optional<String> vectors, ErasedKeys erased, boolean notesErased) {}
+  public record Beside(List<Vectors> vectors, ErasedKeys erased, boolean notesErased) {}
+
+  /**
+   * A folder of vectors.
+   *
+   * @param rewritten whether all of it is written anew, and not only what gains a line. If so, all
+   *     later ones must be too
+   */
+  public record Vectors(String path, boolean rewritten) {}
 
   /** Gives the SELECT that stands for a change. */
   public static String of(
@@ -99,12 +106,24 @@ public final class ChangeQuery {
   }
 
   /** One row for each part, so that any task can write that part's vector. */
-  private static String news(ChangedTable table, Optional<String> vectors, boolean sorted) {
+  private static String news(ChangedTable table, List<Vectors> vectors, boolean sorted) {
     String dying = ChangedTable.item(table.width() + 1);
+    String part = "(%s >> %d)::INTEGER".formatted(dying, TableNames.LINE_BITS);
+    var earlier = new StringBuilder();
+    for (int age = 0; age < vectors.size(); age++) {
+      earlier.append(
+          " UNION ALL SELECT part, NULL, vector, %d FROM %s%s"
+              .formatted(
+                  age,
+                  SqlText.identifier(vectors.get(age).path),
+                  vectors.get(age).rewritten
+                      ? ""
+                      : " WHERE part IN (SELECT " + part + " FROM \"the changes\")"));
+    }
     return """
-    SELECT %1$s, NULL::BIGINT, %2$s, 0, part, list(line ORDER BY line) FILTER (line IS NOT NULL), max(vector)
+    SELECT %1$s, NULL::BIGINT, %2$s, 0, part, list(line ORDER BY line) FILTER (line IS NOT NULL), arg_max(vector, age)
     FROM (
-      SELECT (%3$s >> %4$d)::INTEGER AS part, (%3$s & %5$d)::INTEGER AS line, NULL::VARCHAR AS vector
+      SELECT %4$s AS part, (%3$s & %5$d)::INTEGER AS line, NULL::VARCHAR AS vector, -1 AS age
       FROM "the changes" WHERE %3$s IS NOT NULL %6$s)
     GROUP BY part
     """
@@ -112,10 +131,8 @@ public final class ChangeQuery {
             String.join(", ", table.newRow(List.of(), List.of())),
             sorted ? ClusterHashes.inSql("part") : "0::BIGINT",
             dying,
-            TableNames.LINE_BITS,
+            part,
             (1L << TableNames.LINE_BITS) - 1,
-            vectors
-                .map(path -> "UNION ALL SELECT part, NULL, vector FROM " + SqlText.identifier(path))
-                .orElse(""));
+            earlier);
   }
 }

@@ -45,7 +45,13 @@ public final class DeadRowIndex {
     PartVectors vectors = head.getTable().getVectors();
     Int2LongMap ofTable = places.computeIfAbsent(table, _ -> new Int2LongOpenHashMap());
     for (int place = 0; place < vectors.getPartsCount(); place++) {
-      ofTable.put(vectors.getParts(place), (long) holders.size() << Integer.SIZE | place);
+      // A later vector has all the lines of an earlier one.
+      long other = ofTable.getOrDefault(vectors.getParts(place), -1);
+      if (other < 0
+          || holders.get((int) (other >> Integer.SIZE)).vectors.getDead((int) other)
+              < vectors.getDead(place)) {
+        ofTable.put(vectors.getParts(place), (long) holders.size() << Integer.SIZE | place);
+      }
     }
     holders.add(
         new Holder(

@@ -3,17 +3,21 @@ package org.deskfarm.core.store.state;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.wire.PartRun;
+import org.deskfarm.format.wire.PartVectors;
+import org.deskfarm.format.wire.SideFolder;
 import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TableHead;
 import org.deskfarm.format.wire.TableLineage;
@@ -102,12 +106,7 @@ record TableFolder(Inode node, String headName) {
   List<String> members() {
     TableHead head = head();
     List<String> names = new ArrayList<>();
-    if (head.getVectorFiles() > 0) {
-      names.add(TableNames.vectors(head.getVectorsCommit()));
-    }
-    if (head.getErasedFiles() > 0) {
-      names.add(TableNames.erasedKeys(head.getErasedCommit()));
-    }
+    names.addAll(sideFolders(head).keySet());
     head.getLoadCommitsList().stream().map(TableNames::loads).sorted().forEachOrdered(names::add);
     names.add(headName);
     for (PartRun run : head.getPartsList()) {
@@ -133,12 +132,22 @@ record TableFolder(Inode node, String headName) {
         }
       }
     }
-    TableHead head = head();
-    return vectorFiles().size() == head.getVectorFiles()
-            && filesIn(TableNames.erasedKeys(head.getErasedCommit())).size()
-                == head.getErasedFiles()
+    return sideFolders(head()).entrySet().stream()
+            .allMatch(each -> node.child(each.getKey()).children().size() == each.getValue())
         ? found
         : null;
+  }
+
+  /** How many files each has, by its name. */
+  private static SortedMap<String, Integer> sideFolders(TableHead head) {
+    SortedMap<String, Integer> folders = new TreeMap<>();
+    head.getVectorsList()
+        .forEach(each -> folders.put(TableNames.vectors(each.getCommit()), each.getFiles()));
+    if (head.getErasedKeys().getFiles() > 0) {
+      folders.put(
+          TableNames.erasedKeys(head.getErasedKeys().getCommit()), head.getErasedKeys().getFiles());
+    }
+    return folders;
   }
 
   /** The names in the folder that this version doesn't have. */
@@ -151,12 +160,10 @@ record TableFolder(Inode node, String headName) {
     return head().getLineage();
   }
 
-  Collection<Inode> vectorFiles() {
-    return filesIn(TableNames.vectors(head().getVectorsCommit()));
-  }
-
-  private Collection<Inode> filesIn(String name) {
-    Inode folder = node.find(name);
-    return folder == null ? List.of() : folder.children().values();
+  /** For one that is {@link #whole}. */
+  Stream<PartVectors> vectorsIn(SideFolder folder) {
+    return node.child(TableNames.vectors(folder.getCommit()))
+        .files()
+        .map(file -> file.packed().head().getTable().getVectors());
   }
 }

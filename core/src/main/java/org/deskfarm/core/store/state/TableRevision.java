@@ -1,9 +1,15 @@
 package org.deskfarm.core.store.state;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.declared.ChangeColumns;
@@ -12,6 +18,8 @@ import org.deskfarm.format.schema.ChunkRuns;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.PartRun;
+import org.deskfarm.format.wire.PartVectors;
+import org.deskfarm.format.wire.SideFolder;
 import org.deskfarm.format.wire.TableChange;
 import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TableHead;
@@ -70,7 +78,7 @@ final class TableRevision {
     if (change.hasLineage()) {
       List<Manifest> keys =
           written.stream().filter(file -> file.getTable().hasErasedKeys()).toList();
-      revision.head.setErasedCommit(revision.head.getCommit()).setErasedFiles(keys.size());
+      revision.head.setErasedKeys(revision.folderOf(keys));
       revision.addSideFiles(TableNames.erasedKeys(revision.head.getCommit()), keys);
     }
     if (output.barredRows()) {
@@ -89,35 +97,42 @@ final class TableRevision {
     return revision.files;
   }
 
-  /** A part leaves once all its rows are dead, and the vectors once no part that stays has one. */
-  private void keepParts(TableFolder base, List<Manifest> vectors) {
+  /** A part leaves once all its rows are dead, and a folder of vectors once no part needs it. */
+  private void keepParts(TableFolder base, List<Manifest> written) {
+    TableHead old = base.head();
+    Map<SideFolder, Stream<PartVectors>> folders = new LinkedHashMap<>();
+    old.getVectorsList().forEach(folder -> folders.put(folder, base.vectorsIn(folder)));
+    SideFolder fresh = folderOf(written);
+    folders.put(fresh, written.stream().map(file -> file.getTable().getVectors()));
     var dead = new Int2IntOpenHashMap();
-    (vectors.isEmpty()
-            ? base.vectorFiles().stream().map(file -> file.packed().head().getTable())
-            : vectors.stream().map(Manifest::getTable))
-        .map(TableFile::getVectors)
-        .forEach(
-            some -> {
-              for (int place = 0; place < some.getPartsCount(); place++) {
-                dead.put(some.getParts(place), some.getDead(place));
-              }
-            });
+    Int2ObjectMap<SideFolder> homes = new Int2ObjectOpenHashMap<>();
+    folders.forEach(
+        (folder, files) ->
+            files.forEach(
+                some -> {
+                  for (int place = 0; place < some.getPartsCount(); place++) {
+                    dead.put(some.getParts(place), some.getDead(place));
+                    homes.put(some.getParts(place), folder);
+                  }
+                }));
     BitSet retired = ChunkRuns.unpack(change.getRetiredList());
-    boolean anyDead = false;
-    for (PartRun run : base.head().getPartsList()) {
+    Set<SideFolder> needed = new HashSet<>();
+    for (PartRun run : old.getPartsList()) {
       for (int part = run.getFirst(); part < run.getFirst() + run.getCount(); part++) {
         if (!retired.get(part) && (dead.get(part) == 0 || dead.get(part) < rows(base, part, run))) {
           list(part, run.getCommit());
-          anyDead |= dead.get(part) > 0;
+          needed.add(homes.get(part));
         }
       }
     }
-    if (!anyDead) {
-      head.clearVectorsCommit().clearVectorFiles();
-    } else if (!vectors.isEmpty()) {
-      head.setVectorsCommit(head.getCommit()).setVectorFiles(vectors.size());
-      addSideFiles(TableNames.vectors(head.getCommit()), vectors);
+    head.clearVectors().addAllVectors(folders.keySet().stream().filter(needed::contains).toList());
+    if (needed.contains(fresh)) {
+      addSideFiles(TableNames.vectors(head.getCommit()), written);
     }
+  }
+
+  private SideFolder folderOf(List<Manifest> written) {
+    return SideFolder.newBuilder().setCommit(head.getCommit()).setFiles(written.size()).build();
   }
 
   private void addSideFiles(String folder, List<Manifest> written) {
