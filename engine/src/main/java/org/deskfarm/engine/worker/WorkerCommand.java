@@ -31,13 +31,13 @@ final class WorkerCommand {
             "-Xms" + (Math.min(heapBytes, FIRST_OLD_BYTES) + nurseryBytes) / 1024 + "k",
             "-Xmn" + nurseryBytes / 1024 + "k",
             // Keeps the JIT from compiling the engine again inside each of a job's methods.
-            "-XX:InlineSmallCode=400",
-            "-XX:FreqInlineSize=60",
+            // At 600, a job's regular expression may lose its inlining and a third of its speed.
+            "-XX:InlineSmallCode=1000",
+            "-XX:FreqInlineSize=150",
             // Optimises only what runs for each record: nothing else repays the compiler's time.
             "-XX:Tier4InvocationThreshold=60000",
             "-XX:Tier4CompileThreshold=200000",
-            // The quick compiler's code soon beats the interpreter's, if it is made without
-            // inlining.
+            // Made without inlining, the quick compiler's code soon repays its making.
             "-XX:C1MaxInlineSize=6",
             "-XX:Tier3InvocationThreshold=400",
             "-XX:Tier3BackEdgeThreshold=10000",
