@@ -624,7 +624,8 @@ final class Planner {
             slackMillis(),
             reduces.usualMillis(),
             paces::slowness,
-            paces::knows));
+            paces::knows,
+            costs::isCold));
     claims.review(attempts, lost);
     backups.review(attempts, lost, excused, claims::doubled, small.crowded());
     costs.offer(

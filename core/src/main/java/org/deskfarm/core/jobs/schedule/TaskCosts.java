@@ -24,6 +24,7 @@ import org.deskfarm.format.wire.TaskName;
  * briefly (delay scheduling).
  */
 final class TaskCosts {
+  private static final int SEVERAL_MAPS = 4;
   private static final long WARM_WAIT_MILLIS = 400;
   private static final long UNTRIED_WAIT_MILLIS = 2_000;
 
@@ -80,6 +81,12 @@ final class TaskCosts {
 
   boolean hasRun(WorkerState worker, boolean reduce) {
     return (reduce ? reducers : mappers).contains(worker.name());
+  }
+
+  /** Whether the peer has finished none of the job's tasks, though every slot has had several. */
+  boolean isCold(WorkerState worker) {
+    return job.winners.maps().size() >= SEVERAL_MAPS * (long) context.slots()
+        && (worker.coldAmongOthers() || !(hasRun(worker, false) || hasRun(worker, true)));
   }
 
   void left(WorkerState worker) {

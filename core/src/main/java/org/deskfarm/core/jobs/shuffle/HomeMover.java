@@ -130,6 +130,9 @@ final class HomeMover {
             worker.slots(),
             slowness,
             table.homes.containsKey(worker) ? 0 : HomeBalance.start(meanBytes));
+    if (worker.attempts.stream().noneMatch(each -> each.stage == Stage.COMPUTING)) {
+      home.occupy(outlook.coldStart(worker));
+    }
     for (Attempt each : worker.attempts) {
       if (each.job == job.id() && each.task.hasRange() && each.stage != Stage.STORING) {
         double whole = table.size(each.task.getRange()) * slowness * outlook.reduceMillis();

@@ -91,7 +91,7 @@ final class HomeSettler {
         settle(
             ranges,
             workers.stream().filter(worker -> bands.reads(worker, first)).toList(),
-            outlook.slowness());
+ outlook);
       }
     }
   }
@@ -109,7 +109,7 @@ final class HomeSettler {
   private void settle(
       NavigableSet<Integer> ranges,
       List<WorkerState> workers,
-      ToDoubleFunction<WorkerState> slowness) {
+      Homes.Outlook outlook) {
     if (workers.isEmpty()) {
       return;
     }
@@ -118,13 +118,10 @@ final class HomeSettler {
     List<Candidate> candidates = new ArrayList<>();
     for (WorkerState worker : workers) {
       double load = table.at(worker).stream().mapToDouble(table::weight).sum();
-      if (job.winners.mapsComplete()
-          && !table.homes.isEmpty()
-          && !table.homes.containsKey(worker)) {
-        load += HomeBalance.start(meanBytes);
-      }
+      boolean late = job.winners.mapsComplete() && !table.homes.isEmpty() && !table.homes.containsKey(worker);
+      load += Math.max(late ? HomeBalance.start(meanBytes) : 0, outlook.coldStart(worker));
       // Slight differences would only override the turns.
-      double times = Math.max(1, Math.rint(slowness.applyAsDouble(worker)));
+      double times = Math.max(1, Math.rint(outlook.slowness().applyAsDouble(worker)));
       candidates.add(new Candidate(worker, requireNonNull(turns.get(worker)), times, load));
     }
     Set<String> queryUser =

@@ -24,6 +24,7 @@ public interface Homes {
    * @param reduceMillis about how long a usual peer takes over a usual range
    * @param slowness how many times as long a given peer takes
    * @param measured the peers of which that is known
+   * @param cold those that have run none of its tasks, though most peers have
    */
   record Outlook(
       Set<WorkerState> fit,
@@ -34,7 +35,18 @@ public interface Homes {
       long slackMillis,
       double reduceMillis,
       ToDoubleFunction<WorkerState> slowness,
-      Predicate<WorkerState> measured) {}
+      Predicate<WorkerState> measured,
+      Predicate<WorkerState> cold) {
+    /** A new worker's start and its slow first reduce (journal/a-real-storm.md). */
+    private static final double COLD_MILLIS = 5_000;
+
+    private static final double MOST_COLD_RANGES = 4;
+
+    /** In usual ranges, what a peer will lose to cold code, since no map is left to warm it. */
+    double coldStart(WorkerState worker) {
+      return !mapsPending && cold.test(worker) ? Math.min(MOST_COLD_RANGES, COLD_MILLIS / Math.max(1, reduceMillis)) : 0;
+    }
+  }
 
   /** Whether fetching a range across the trunk beats waiting so many waves at its home. */
   interface Crossing {

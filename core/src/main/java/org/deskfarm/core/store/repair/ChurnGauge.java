@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.repair;
 
+import java.util.function.Predicate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -49,11 +50,13 @@ final class ChurnGauge {
   }
 
   /** If churn has just become fast, returns the peers that made it so. */
-  List<PeerRecord> review(int present, long now) {
+  List<PeerRecord> review(int present, Predicate<PeerRecord> hasSession, long now) {
     recent.values().removeIf(at -> now - at > WINDOW_MILLIS);
     rate = 1_000.0 * recent.size() / WINDOW_MILLIS / Math.max(1, present + recent.size() / 2);
     boolean was = fast;
-    fast = isFast(recent.size(), present);
+    // In a small office one departure is enough, but not one PC that may only be busy.
+    boolean doubtful = recent.size() == 1 && hasSession.test(recent.firstEntry().getKey());
+    fast = !doubtful && isFast(recent.size(), present);
     fastAt = fast ? now : fastAt;
     latelyFast = now - fastAt < LULL_MILLIS;
     int storm = Math.max(STEADY_DEPARTURES, present / FAST_AT_ONE_IN + 1);

@@ -210,7 +210,7 @@ public final class RedundancyMonitor {
   }
 
   void inspectWork(long now) {
-    churn.review(members.presumedCount(), now).forEach(this::suspectWork);
+    churn.review(members.presumedCount(), members::here, now).forEach(this::suspectWork);
     for (int i = 0; i < LOOKS_PER_TICK && !work.isEmpty(); i++) {
       inspect(work.removeFirstLong());
     }

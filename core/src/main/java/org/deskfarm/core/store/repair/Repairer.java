@@ -239,7 +239,7 @@ public final class Repairer {
     anySpareRoom = true;
     monitor.inspectWork(now);
     beginPasses(now);
-    for (Need need : List.of(Need.LAST_MAP_OUTPUT, Need.RENEWAL)) {
+    for (Need need : List.of(Need.LAST_COPY, Need.LAST_MAP_OUTPUT, Need.RENEWAL)) {
       pass(queue.line(need, Demand.RUNNING_JOB));
     }
     trace.tick(now);

@@ -247,6 +247,18 @@ class RenewalTest {
   }
 
   @Test
+  void oneHolderThatMissesSomeBeatsIsNoExodusUntilItsSessionEnds() {
+    long id = written(Purpose.MAP_OUTPUT, 3);
+    holders.getFirst().asleep = true;
+    office.run(2_200);
+    assertThat(office.term.sessionManager.present()).hasSize(24).anyMatch(session -> session.silent(office.loop.now()));
+    assertThat(office.acquires()).isEmpty();
+
+    office.run(3_000);
+    assertThat(office.holders(id)).hasSize(4);
+  }
+
+  @Test
   void holdersThatOthersFindSlowAreNoExodus() {
     office.add(96);
     office.run(4_000);
