@@ -135,6 +135,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [Holders that replace each other in a storm](healing-shelves.md): it won in the model, and stalled a real job
 - [Short tails](short-tails.md): homes by measured pace, and when reduces start
 - [Rebuilding from the first blocks that arrive](rebuild-race.md)
+- [One real storm, second by second](a-real-storm.md)
 - [The shuffle's layout](shuffle-layout.md), whole or striped, and what syncing it costs
 - [Kept state](kept-state.md): mapping only the new claims
 - [The next night](next-night.md): its roofline, and what closed the gap

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.function.ToDoubleFunction;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.layout.Bands;
@@ -91,7 +90,7 @@ final class HomeSettler {
         settle(
             ranges,
             workers.stream().filter(worker -> bands.reads(worker, first)).toList(),
- outlook);
+            outlook);
       }
     }
   }
@@ -107,9 +106,7 @@ final class HomeSettler {
 
   /** By the time that each slot will take, as far as the peers' disks have room. */
   private void settle(
-      NavigableSet<Integer> ranges,
-      List<WorkerState> workers,
-      Homes.Outlook outlook) {
+      NavigableSet<Integer> ranges, List<WorkerState> workers, Homes.Outlook outlook) {
     if (workers.isEmpty()) {
       return;
     }
@@ -118,7 +115,8 @@ final class HomeSettler {
     List<Candidate> candidates = new ArrayList<>();
     for (WorkerState worker : workers) {
       double load = table.at(worker).stream().mapToDouble(table::weight).sum();
-      boolean late = job.winners.mapsComplete() && !table.homes.isEmpty() && !table.homes.containsKey(worker);
+      boolean late =
+          job.winners.mapsComplete() && !table.homes.isEmpty() && !table.homes.containsKey(worker);
       load += Math.max(late ? HomeBalance.start(meanBytes) : 0, outlook.coldStart(worker));
       // Slight differences would only override the turns.
       double times = Math.max(1, Math.rint(outlook.slowness().applyAsDouble(worker)));

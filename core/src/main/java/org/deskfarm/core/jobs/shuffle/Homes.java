@@ -44,7 +44,9 @@ public interface Homes {
 
     /** In usual ranges, what a peer will lose to cold code, since no map is left to warm it. */
     double coldStart(WorkerState worker) {
-      return !mapsPending && cold.test(worker) ? Math.min(MOST_COLD_RANGES, COLD_MILLIS / Math.max(1, reduceMillis)) : 0;
+      return !mapsPending && cold.test(worker)
+          ? Math.min(MOST_COLD_RANGES, COLD_MILLIS / Math.max(1, reduceMillis))
+          : 0;
     }
   }
 

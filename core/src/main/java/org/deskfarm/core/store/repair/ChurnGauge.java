@@ -1,9 +1,9 @@
 package org.deskfarm.core.store.repair;
 
-import java.util.function.Predicate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import org.deskfarm.core.store.state.PeerRecord;
 
 /**

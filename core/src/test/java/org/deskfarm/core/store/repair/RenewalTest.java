@@ -251,7 +251,9 @@ class RenewalTest {
     long id = written(Purpose.MAP_OUTPUT, 3);
     holders.getFirst().asleep = true;
     office.run(2_200);
-    assertThat(office.term.sessionManager.present()).hasSize(24).anyMatch(session -> session.silent(office.loop.now()));
+    assertThat(office.term.sessionManager.present())
+        .hasSize(24)
+        .anyMatch(session -> session.silent(office.loop.now()));
     assertThat(office.acquires()).isEmpty();
 
     office.run(3_000);

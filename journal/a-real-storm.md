@@ -1,0 +1,65 @@
+# One real storm, second by second
+
+## The problem
+
+On the Fleet a calm job took 21 s and storm 2 took 85 to 100. The model gave 30 to 40, and [a design that won there](healing-shelves.md) had stalled real peers. No leader's log had ever been kept.
+So the leader now says once a second what a job and repair are at, and each peer how long its attempts, rebuilds and copies took. `JAVA_TOOL_OPTIONS=-Dorg.slf4j.simpleLogger.log.org.deskfarm=debug` turns that on.
+
+## The trace
+
+This storm took 84.6 s. 850 maps ran again, and repair copied 88 GB. The exodus lasts from 10 s to 20, and after it 2% of those present still go in each second.
+
+| Seconds | What the job waited for | Cores idle, % |
+|---|---|---|
+| 0 to 16 | Maps, at nearly their calm rate | 3 to 6 |
+| 16 to 26 | The last tenth of the maps, beside 650 reruns. One store in ten took over 3.6 s | 6 to 9 |
+| 26 to 38 | **The last 60 maps,** so no reduce could start. A rebuild took 5 to 9 s, 15 could run at once, and up to 55 reruns were ahead in the queue. Third copies took 2 to 3 GB/s meanwhile | 14 to 31 |
+| 38 to 57 | Two changes of leader. Each successor ticked once a second, renewed nothing for 4.5 s, and took up to 3,700 runs for lost whose holders were present | 34 to 56 |
+| 57 to 69 | The 92 runs that had really been lost meanwhile, and again their rebuilds | 24 to 35 |
+| 69 to 83 | Reduces on **cold workers, at 5 to 11 s each,** with others queued behind them. A warm peer gathered a range afresh in 1 to 2 s, and reduced it in 1.2 | 44 to 60 |
+
+| Suspect | Verdict |
+|---|---|
+| Repair copies input, or comes in bursts after a change of leader | No. Nearly all was runs: 81 GB of copies, of which 2% go in a second |
+| Renewals queue at the depots | **Yes.** Every depot had its eleven orders, mostly for third copies. Up to 950 last copies waited at the leader, then 0.5 to 1.6 s at the depot, and then took 0.4 to 1.4 |
+| Starved peers are suspected | Hardly: 17 of 193 suspects answered again. But a real sleeper held its streams for 2.5 s, and at any moment one peer in 80 was such a one |
+| Reruns wait for slots or for the leader | Not mainly: 200 to 400 were under way. Each asked the leader where its input was, and 447 attempts, mostly backups, came to nothing |
+| Racing rebuilds | **They took 5.4 s even in an exodus that had ended.** 36 handshakes and 210 MB go through one thread of the reader |
+| Restarts | Real, but flat. On one machine's ten peers, compiling was 11% of their CPU, handshakes 9 and starting 3 |
+
+## What changed
+
+| Change | Why |
+|---|---|
+| A depot has 8 MB of third copies on order, and not 30 | A last copy starts at once, and the maps keep the cores |
+| Renewed copies go to the depots in turn | Ranking a sample of the office for each was a fifth of the modelled leader's time |
+| A run whose input has no holder gets a fourth copy, and is urgent at two | Only one run in 15 is such, and losing it costs ten times as much |
+| A new leader renews at once what the log shows to be short, and takes no run for lost whose holder has greeted it | |
+| A rebuild is a sum, which turns to a spare block without asking the leader | [Below](#on-real-peers-again) |
+| Reruns leave a quarter of the rebuilds to first maps, and there is one rebuild for five slots at least | Every range waits for a first map, and only those that moved for a rerun |
+| Only the last 24 reruns have backups. A rerun's order names its input's holders | |
+| While peers are falling asleep, a beat that is 0.75 s late is suspect, unless live beats are as late | It was 2 s |
+| Once no map is pending, a cold peer counts as having 5 s of reduces already | |
+
+## The model
+
+A restarted peer had a warm worker, and starts and handshakes were free. Charging for those took storm 2 from 30.1 s only to 31.4. **The leader's speed mattered far more:** at half speed, with a leader killed and two more lost, it took 43 s, and at a quarter, with six lost, 59.
+A bed's leader now has half of a core, and a successor begins five times slower still. At the Fleet's prices, these are single runs in which the leader falls only where that is said.
+
+| Seconds; maps run again | Storm 1 | 2 | 5, leader killed at 16 s | 8, likewise |
+|---|---|---|---|---|
+| Before | 50; 2 | 45; 374 | 60; 529 | 58; 519 |
+| Most of the changes, with races and one third copy at a time | 53; 61 | 46; 562 | 73; 763 | 64; 816 |
+| With two | 52; 11 | 50; 552 | 67; 635 | 65; 733 |
+| With sums, depots in turn and one | 57; 28 | 49; 561 | 56; 605 | 66; 766 |
+| With eleven | 54; 0 | 55; 367 | 60; 463 | 63; 553 |
+
+**So the model shows no gain, and perhaps a loss.** Any change moves a storm by 4 s. Its rebuilds have no thread to pass through, its readers never wait for a sleeper, and its stores never queue. The changes rest on the real trace.
+It does show where the floor is. At its prices a storm of 45 s costs about 7,200 CPU s, where the calm job costs 3,000: 1,300 for restarts, 1,150 for renewal, 650 for cold workers, 650 for reruns and rebuilds, and 400 for gathering again. That is 42 s of these machines.
+
+**Tried and dropped:** six reruns queued on each slot. With a slow leader the model had 500 due and 100 running, but six storms took 44.6 s against 43.7, and the real trace had no such queue.
+
+**A hole that this uncovered.** Under leaders that each last 1.5 s, one seed in twelve never ran a lost map again, and two in five did once other changes had shifted the timing. Each leader listed the same sleepers, and fell before a reader had given up on them.
+Their absence is now logged as soon as a run has been out of reach for 0.3 s. All of 16 seeds pass.
+
+## On real peers again
