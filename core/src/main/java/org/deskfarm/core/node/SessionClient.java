@@ -1,5 +1,6 @@
 package org.deskfarm.core.node;
 
+import org.deskfarm.core.quorum.client.Heirs;
 import java.util.List;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Link;
@@ -250,6 +251,12 @@ public final class SessionClient implements Network.Receiver {
       if (link != null && !same) {
         // It neither ended the session nor closed the connection, so it is probably asleep.
         storage.avoid(link.remote().name());
+      }
+      if (Heirs.count(directory.size()) > 0
+          && leader.getHost().equals(self.getContact().getHost())
+          && !same) {
+        // Its machine is to be spared, and it needs the cores most before it can say so.
+        taskSlots.dropLeases();
       }
       long turn = directory.heirs.turnMillis(leader, same);
       openAt = loop.now() + turn;

@@ -105,6 +105,11 @@ public final class TaskSlots {
     return !jobs.isEmpty() || !tickets.isEmpty() || !held.isEmpty();
   }
 
+  /** Only between sessions, or the leader would wait for those maps. */
+  void dropLeases() {
+    held.clear();
+  }
+
   void heardLeader() {
     leaderHeardAt = clock.getAsLong();
   }
