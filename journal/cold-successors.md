@@ -1,0 +1,60 @@
+# What a lost leader costs real peers
+
+## The problem
+
+On the Fleet a calm job took 21 s. With the leader killed it took 31.3, and with it frozen 35.8. The targets are 1.5 and 3 s over calm. [Stand-ins](successors.md) had shown 2.6.
+
+**A wrong guess:** that the frozen leader's extra seconds were a timer. In a large office a transfer bears 15 s of silence, and a frozen PC closes no connection.
+So every peer logged its greetings, each request of over 0.3 s and each transfer that waited for 1.5 s. After the freeze no transfer waited, and two requests did. The leader's machine is no depot and no home, and peers call off their transfers with it when they hear of the next.
+
+| Seconds after the leader was lost | Killed | Frozen |
+|---|---|---|
+| An heir leads | 0.5 | 2.4 |
+| **The leases are used up** | **1.7** | **2.6** |
+| The peers have greeted it | 1.7 | 2.8 |
+| They are welcomed | 4.0 | 6.4 |
+| It deals its first map | 6.7 | About 9 |
+| Maps a second from then on; 720 before | 350 | 380 |
+
+The office stood still for 6 s, and then ran at half speed. The successor had two cores, and this is where they went in its first 5 s:
+
+| CPU seconds | |
+|---|---|
+| The optimising compiler | 1.7 |
+| The quick one | 1.1 |
+| The network's thread | 1.2 |
+| The deciding thread, loading classes and linking lambdas | 0.7 |
+| The same, deciding, mostly in the interpreter | 1.6 |
+
+An installed peer's start-up cache comes from a peer with no seat, so it had none of the leader's classes. And every peer found the successor overdue once a second, and asked it who leads.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| **Leases of up to 10 s, and of four times the peer's share of the pending maps.** They were 5 s and a half | Chosen. Peers work on for most of what is left, and the successor has little to deal. The model's calm maps end 0.3 s later, since more are taken back at the end |
+| **A peer that may lead starts from the whole cache** | Chosen. A takeover then loads about 200 classes from the jar. Its memory was not measured |
+| **The peers on the new leader's machine drop their leases** as soon as they hear of it | Chosen. The leader spares that machine anyway, but could say so only after all greetings |
+| **A peer that has an heir bears 4 s more of silence** | Chosen. The heirs judge the leader. If they all fall silent with it, the peers search that much later |
+| **An idle log proposes at once,** and dealing doesn't wait for the last peer, which is the old leader | Chosen. The successor's ids had waited behind all greetings, and its dealing 0.4 s for nobody |
+| The optimiser's thread at the lowest priority | Not taken: first map after 4.6 s for 5.8, in one noisy run. Linux shares cores out between sessions first, so it still uses up the leader's share |
+| Compiling from the cache's profiles | No gain: 3.4 s for 2.9. The rehearsal's job is too small to make the leader's code hot |
+| The first heir's machine runs no tasks either | Not built. It costs every calm job on the Fleet 1%, and a desktop has a core to spare anyway |
+| Each heir first leads a modelled job, in its own process | [Built, and taken out](#heirs-that-rehearse) |
+
+`bench/coordinator job` with 1,000 stand-ins and all six seats on two cores shows the same takeover. These are single runs on a busy machine, and each row has those above it.
+
+| From the election to the first map | Seconds | CPU seconds of its thread; of its process |
+|---|---|---|
+| Before | 6.1 | Not measured |
+| The whole cache, the idle log, the peers' patience, and leases of 8 s | 5.8 | 1.35; 5.2 |
+| Leases of 10 s and four shares | 2.9, 3.4 | 0.86, 0.94; 3.3, 3.5 |
+
+## Heirs that rehearse
+
+Commit REHEARSAL has each seat play the Fleet's model on 300 peers, with two changes of leader, before it starts. On the bed above the job with a kill then took 23.5 s for 29.3 and 33.5, and 0.36 ms a map for 0.62 and 0.74.
+Some of that is the first leader's, which was cold too. It is the largest gain that is left, and we did not take it:
+
+- It costs each heir 35 CPU seconds, and in a storm the heirs change every few seconds.
+- The model would run in the heap of a seat that may hold a gigabyte of catalogue, and write a made-up office into its log.
+- It saves seconds, once in a job. A real night lasts minutes.
