@@ -22,19 +22,18 @@ public record OutputPlace(ObjectRef object, Place place, boolean crosses) {
   /** In the order in which the output names them. */
   public static List<OutputPlace> of(StartAttempt order, TaskOutput output, String ownFloor) {
     List<OutputPlace> places = new ArrayList<>();
-    Place any = Place.newBuilder().setAvoidsDepots(order.getAvoidsDepots()).build();
     for (MapOutput run : output.getRunsList()) {
       String floor =
           order.getBandFloorsCount() == 0 ? ownFloor : order.getBandFloors(run.getBand());
       Place place =
-          any.toBuilder()
+          Place.newBuilder()
               .setPurpose(Purpose.MAP_OUTPUT)
               .setJob(order.getTask().getJob())
               .setFloor(floor)
               .build();
       places.add(new OutputPlace(run.getObject(), place, !floor.equals(ownFloor)));
     }
-    Place.Builder part = any.toBuilder().setPurpose(Purpose.FILE);
+    Place.Builder part = Place.newBuilder().setPurpose(Purpose.FILE);
     if (order.getOutputStays()) {
       part.setFloor(ownFloor);
     }

@@ -56,7 +56,6 @@ final class AttemptOrders {
             .setRepeat(repeat(attempt))
             .setAhead(attempt.ahead || attempt.leased)
             .setLeaseWindow(attempt.leased ? planner.window(attempt) : 0)
-            .setAvoidsDepots(planner.small.avoidsDepots())
             .setPriority(job.spec.getPriority())
             .setGuest(
                 planner.small.mayBeGuest()
@@ -109,8 +108,7 @@ final class AttemptOrders {
     if (planner.reduces.usualMillis() < ADVICE_MILLIS
         && context.sessionManager.settled()
         && !writer.session.info().getStoresNothing()) {
-      var wish =
-          Place.newBuilder().setPurpose(Purpose.FILE).setAvoidsDepots(start.getAvoidsDepots());
+      var wish = Place.newBuilder().setPurpose(Purpose.FILE);
       if (start.getOutputStays()) {
         wish.setFloor(writer.session.floor());
       }

@@ -301,7 +301,7 @@ final class Planner {
 
   @Nullable TaskName next(WorkerState worker, Search search) {
     long now = context.now();
-    if (blocklist.barred(worker.name(), now) || small.shuns(worker)) {
+    if (blocklist.barred(worker.name(), now)) {
       return null;
     } else if (!crew.onDuty(worker)) {
       return search == Search.LOCAL && job.shuffle.laidOut() ? forReserve(worker) : null;
@@ -618,7 +618,6 @@ final class Planner {
         new Homes.Outlook(
             fit,
             crew.onDuty(fit),
-            small::shuns,
             !backlog.isEmpty(),
             maps.farFromItsEnd(),
             slackMillis(),

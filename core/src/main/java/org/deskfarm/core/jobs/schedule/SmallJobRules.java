@@ -1,7 +1,6 @@
 package org.deskfarm.core.jobs.schedule;
 
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
-import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.layout.MapSizer;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.format.wire.Program;
@@ -15,9 +14,6 @@ final class SmallJobRules {
 
   /** In a full office a holder's slot is had sooner than its chunk (journal/small-jobs.md). */
   private static final long HOLDER_WAIT_MILLIS = 400;
-
-  /** With more, runs that lay all over the office would cost too many connections. */
-  private static final long MOST_BYTES_WITHOUT_DEPOTS = 1_000_000_000;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -54,14 +50,5 @@ final class SmallJobRules {
   boolean mayBeGuest() {
     Program program = job.spec.getProgram();
     return passing() && program.hasStage() && program.getPythonsCount() == 0;
-  }
-
-  /** A large job fills their disks and ports, and a small one is as slow as its slowest task. */
-  boolean avoidsDepots() {
-    return sizer.crowded && job.history.inputBytes() <= MOST_BYTES_WITHOUT_DEPOTS;
-  }
-
-  boolean shuns(WorkerState worker) {
-    return avoidsDepots() && context.store.isAvoidableDepot(worker.session);
   }
 }

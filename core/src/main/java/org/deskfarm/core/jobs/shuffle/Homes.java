@@ -17,7 +17,6 @@ public interface Homes {
    *
    * @param fit the peers that may keep the ranges that they have
    * @param onDuty those of them that get its tasks
-   * @param shunned those of them that are to get no ranges
    * @param mapsPending whether any map has yet to start
    * @param farFromItsEnd whether the links need minutes yet for those
    * @param slackMillis how long they will take at least
@@ -29,7 +28,6 @@ public interface Homes {
   record Outlook(
       Set<WorkerState> fit,
       List<WorkerState> onDuty,
-      Predicate<WorkerState> shunned,
       boolean mapsPending,
       boolean farFromItsEnd,
       long slackMillis,

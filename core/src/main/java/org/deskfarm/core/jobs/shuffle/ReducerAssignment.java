@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
@@ -72,10 +71,7 @@ final class ReducerAssignment implements Homes {
       mover.shareWithNewcomers(outlook.onDuty());
     }
     if (job.winners.mapped() > 0 && mayGather.getAsBoolean()) {
-      Set<WorkerState> workers =
-          outlook.onDuty().stream()
-              .filter(outlook.shunned().negate())
-              .collect(Collectors.toCollection(LinkedHashSet::new));
+      Set<WorkerState> workers = new LinkedHashSet<>(outlook.onDuty());
       settler.settle(outlook, workers);
       if (!filling) {
         mover.balance(workers, outlook);

@@ -77,9 +77,6 @@ public interface ObjectLocations {
    */
   Sources sources(long run, boolean all);
 
-  /** Whether the peer takes in and serves other peers' runs for a large job, and most don't. */
-  boolean isAvoidableDepot(Session peer);
-
   /** Whether parity can give the object from what is on this floor. */
   boolean rebuildableOn(long object, String floor);
 

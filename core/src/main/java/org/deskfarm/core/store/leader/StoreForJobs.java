@@ -216,11 +216,6 @@ final class StoreForJobs implements ObjectLocations {
   }
 
   @Override
-  public boolean isAvoidableDepot(Session peer) {
-    return placer.depots.isAvoidable(peer.name());
-  }
-
-  @Override
   public boolean rebuildableOn(long object, String floor) {
     return locator.rebuildableOn(object, floor);
   }

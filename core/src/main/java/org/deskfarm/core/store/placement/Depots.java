@@ -22,9 +22,6 @@ import org.deskfarm.core.store.state.Peers;
  * {@link DepotBooking} of as many as its bytes need (journal/shelves.md).
  */
 public final class Depots {
-  /** A depot that is to take this much has little time for another job. */
-  private static final long BUSY_BYTES = 5_000_000;
-
   private static final int NOMINEES = 12;
 
   /** A floor's peers are put in order at most once in this many milliseconds for each. */
@@ -43,8 +40,6 @@ public final class Depots {
 
   /** Their readers and writers still have connections to them. */
   private final Set<String> former = new HashSet<>();
-
-  private int busy;
 
   public Depots(Loop loop, Members members, Predicate<Member> spared) {
     this.loop = loop;
@@ -92,11 +87,6 @@ public final class Depots {
     return booked.containsKey(peer.name());
   }
 
-  /** Whether the peer is a large job's depot, in an office where most are not. */
-  public boolean isAvoidable(String peer) {
-    return booked.getLong(peer) >= BUSY_BYTES && 2 * busy <= members.reconciledCount();
-  }
-
   /** What the running jobs are to store on it. */
   long bookedBytes(Member member) {
     return booked.getLong(member.name());
@@ -105,7 +95,6 @@ public final class Depots {
   void addBooked(String peer, long bytes) {
     former.add(peer);
     long before = booked.addTo(peer, bytes);
-    busy += Boolean.compare(before + bytes >= BUSY_BYTES, before >= BUSY_BYTES);
     if (before + bytes == 0) {
       booked.removeLong(peer);
     }

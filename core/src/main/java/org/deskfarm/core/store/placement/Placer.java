@@ -208,7 +208,7 @@ public final class Placer {
     int lead = Math.clamp(LEAD_BYTES / Math.max(1, request.getSize()), LEAST_LEAD, MOST_LEAD);
     Predicate<Member> ahead =
         member -> member.given(load) > lead + yardsticks.usualLoad(member.floor(), load);
-    boolean atDepots = load == Member.Load.MAP_OUTPUT && !largeRun && !request.getAvoidsDepots();
+    boolean atDepots = load == Member.Load.MAP_OUTPUT && !largeRun;
     while (holders.size() + targets.size() < COPIES) {
       Predicate<Member> eligible =
           member -> spread.onPeer(member.peer) == 0 && !avoid.contains(member.name());
@@ -222,10 +222,7 @@ public final class Placer {
                   failing.contains(member.floor())
                       ? Integer.MAX_VALUE
                       : placeCost(request, tooFar, spread, member),
-                  ahead.test(member)
-                          || (request.getAvoidsDepots() && depots.isAvoidable(member.name()))
-                      ? 1
-                      : 0,
+                  ahead.test(member) ? 1 : 0,
                   switch (SwitchFit.of(spread.onSwitch(member.peer), copies, runBytes)) {
                     case RIGHT -> 0;
                     case WRONG -> 1;

@@ -13,7 +13,6 @@ import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.core.store.leader.FakeShuffle;
 import org.deskfarm.format.wire.FloorRoles;
-import org.deskfarm.format.wire.Place;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -198,8 +197,6 @@ class DepotsTest {
 
     assertThat(depots(new FakeShuffle(office, 2, 1e7).writeInTurns(20, 2, RUN)))
         .doesNotContainAnyElementsOf(busy);
-    assertThat(office.place(Place.newBuilder().setAvoidsDepots(true).setCount(20)))
-        .allSatisfy(targets -> assertThat(targets).hasSize(3).doesNotContainAnyElementsOf(busy));
   }
 
   @Test
