@@ -36,6 +36,21 @@ class ArrivalsTest {
   }
 
   @Test
+  void theRushIsOverOnceOnlyTheLastLeaderIsAwaited() {
+    var loop = new FakeLoop(1);
+    var log = new FakeLog(loop);
+    log.seating = Seating.newBuilder().setSize(1_000).build();
+    var arrivals = new Arrivals(loop, log);
+    arrivals.expect(List.of("a", "b", "fallen"), 3);
+
+    arrivals.accountedFor("a");
+    assertThat(arrivals.rushing(1)).isTrue();
+    arrivals.accountedFor("b");
+    assertThat(arrivals.rushing(2)).isFalse();
+    assertThat(arrivals.over(2)).isFalse();
+  }
+
+  @Test
   void peersThatReturnFromAbsencesDoNotProlongTheWait() {
     var loop = new FakeLoop(1);
     var log = new FakeLog(loop);

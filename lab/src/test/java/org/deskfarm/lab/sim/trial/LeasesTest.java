@@ -56,7 +56,7 @@ class LeasesTest {
     assertThat(begun)
         .filteredOn(map -> !map.running())
         .allMatch(map -> map.stage == Stage.STORING)
-        .hasSizeGreaterThan(5 * (scene.office.pcs.size() - alarms.size()));
+        .hasSizeGreaterThan(12 * (scene.office.pcs.size() - alarms.size()));
     alarms.forEach(Runnable::run);
     assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isZero();
   }
