@@ -179,7 +179,9 @@ final class Dealer {
     workers.sort(warmFirst().thenComparingInt(worker -> worker.load(now)));
     hungry.sort(FAIR);
     boolean full = runs.values().stream().anyMatch(this::crowdsOthers);
-    hungry.forEach(run -> run.planner.small.officeIsFull(full));
+    boolean brisk =
+        runs.values().stream().anyMatch(run -> crowdsOthers(run) && run.planner.mapsAreShort());
+    hungry.forEach(run -> run.planner.small.officeIsFull(full, brisk));
     boolean shared = hungry.size() > 1;
     if (!shared
         && hungry.getFirst().planner.mapsAreShort()

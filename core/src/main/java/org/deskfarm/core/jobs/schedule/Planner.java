@@ -626,7 +626,7 @@ final class Planner {
             paces::knows,
             costs::isCold));
     claims.review(attempts, lost);
-    backups.review(attempts, lost, excused, claims::doubled, small.crowded());
+    backups.review(attempts, lost, excused, claims::doubled, small.cloned());
     costs.offer(
         Stream.concat(claims.reruns.stream(), backups.wanted()).toList(),
         Stream.concat(claims.reruns.stream(), claims.retries.stream()).toList());

@@ -19,6 +19,7 @@ final class SmallJobRules {
   private final SchedulerContext context;
   private final MapSizer sizer;
   private final long startedAt;
+  private boolean cloned;
 
   SmallJobRules(LoggedJob job, SchedulerContext context, MapSizer sizer) {
     this.job = job;
@@ -27,8 +28,15 @@ final class SmallJobRules {
     startedAt = context.now();
   }
 
-  void officeIsFull(boolean full) {
+  /** {@code brisk}: of short maps, so that a slot is had without throwing work away. */
+  void officeIsFull(boolean full, boolean brisk) {
     sizer.crowded = full && passing();
+    cloned = sizer.crowded && brisk;
+  }
+
+  /** Whether each task has a backup from its start, since the job is as slow as its slowest. */
+  boolean cloned() {
+    return cloned && passing();
   }
 
   boolean crowded() {

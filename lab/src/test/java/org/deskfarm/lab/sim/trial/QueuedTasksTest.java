@@ -1,5 +1,6 @@
 package org.deskfarm.lab.sim.trial;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -30,6 +31,18 @@ class QueuedTasksTest {
     assertThat(scene.awaitEnd(small).getElapsedMillis()).isLessThan(1_000);
     assertThat(scene.status(big).getFigures().getWastedTaskMillis()).isZero();
     scene.awaitCommit(big);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, 2", "600000, 1"})
+  void aSmallJobsTaskIsClonedOnlyWhereThatKillsNone(long othersMillis, int attempts) {
+    var scene = new Scene(1, new Office.Plan(16, 1, 1, 0), 1);
+    scene.submit(scene.generator(othersMillis, 600).setMapPerSplit(true));
+    scene.office.runFor(5_500);
+
+    long small = scene.submit(scene.job(Code.Kind.STEADY, 800, 0).setMaps(1));
+
+    assertThat(scene.awaitCommit(small).getAttempts()).isEqualTo(attempts);
   }
 
   @EverySeed
