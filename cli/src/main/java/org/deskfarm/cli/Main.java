@@ -92,18 +92,6 @@ public final class Main {
     }
     NativeLibraries.chooseFolder();
     if (arguments.length == 4 && List.of(arguments).subList(0, 3).equals(SERVICE)) {
-      if (Boolean.getBoolean("plain")) {
-        long t0 = System.nanoTime();
-        run(
-            Terminal.standard(),
-            "sim --full-size --core-speed 1.14 --cores 0.18 --disk-speed 21MB --read-speed 1GB --peers 300 --peers-per-machine 10 --trunk-gbit 5 --data 100GB --maps 4500 --reducers 120 --start warm --office calm --kill-leader 8 --kill-leader 14"
-                .split(" "));
-        System.err.println(
-            "REHEARSED "
-                + (System.nanoTime() - t0) / 1e9
-                + " "
-                + ProcessHandle.current().info().totalCpuDuration());
-      }
       System.exit(runService(Path.of(arguments[3])));
     }
     int status = run(Terminal.standard(), arguments);

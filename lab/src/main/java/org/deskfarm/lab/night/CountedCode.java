@@ -59,9 +59,6 @@ final class CountedCode extends ClassLoader {
   }
 
   static Replica newCoordinator(Loop loop) {
-    if (Boolean.getBoolean("plain")) {
-      return new Coordinator(loop);
-    }
     try {
       return LOADER
           .loadClass(Coordinator.class.getName())
