@@ -52,7 +52,7 @@ An installed peer's start-up cache comes from a peer with no seat, so it had non
 
 ## Heirs that rehearse
 
-Commit REHEARSAL has each seat play the Fleet's model on 300 peers, with two changes of leader, before it starts. On the bed above the job with a kill then took 23.5 s for 29.3 and 33.5, and 0.36 ms a map for 0.62 and 0.74.
+The commit "Have a seat lead a modelled job before it starts" has each seat play the Fleet's model on 300 peers, with two changes of leader, before it starts. On the bed above the job with a kill then took 23.5 s for 29.3 and 33.5, and 0.36 ms a map for 0.62 and 0.74.
 Some of that is the first leader's, which was cold too. It is the largest gain that is left, and we did not take it:
 
 - It costs each heir 35 CPU seconds, and in a storm the heirs change every few seconds.

@@ -1,6 +1,5 @@
 package org.deskfarm.core.node;
 
-import org.deskfarm.core.quorum.client.Heirs;
 import java.util.List;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Link;
@@ -9,6 +8,7 @@ import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.TaskMemory;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.quorum.client.Directory;
+import org.deskfarm.core.quorum.client.Heirs;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Dial;
 import org.deskfarm.format.wire.Dismissal;
