@@ -206,6 +206,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 
 - [Declared tables](declared-tables.md)
 - [Erasing a customer](erasure.md)
+- [Using a table's clustering](clustering.md)
 - [Small queries are no jobs](direct-queries.md)
 - [Drivers connect as to PostgreSQL](postgres-protocol.md)
 - [A query that waits is planned by a task](late-plans.md)

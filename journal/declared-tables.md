@@ -15,7 +15,7 @@
 - **One writer at a time,** by the reservation that an output has anyway. The commit is a job's ordinary record. Conflict rules, as in Delta, would need a test each.
 - **A row's number is its part and its line,** and isn't stored. It is only good for one version, which is all that one writer needs.
 - **The head lists its files, and no name is used twice.** So a recovery may put any versions side by side: the newest head wins.
-- **Each statement that kills rows rewrites all the vectors.** That is about 0.2% of a table with 5% dead. Rewriting only the touched ones is the next step for large tables with small changes.
+- **A statement writes only the vectors that it touches,** and the latest folders of them once those rival an older one in size. At first it wrote all, which is about 0.2% of a table with 5% dead. It still reads all.
 - **The hash is MD5's,** since DuckDB's own may change between releases.
 - **`sync` stages files and then inserts them,** so its checks for bad files hold unchanged. It writes a load twice.
 - **`snapshot restore` shares the snapshot's objects.** Until the trash is emptied, a file that is also there counts twice in a quota.

@@ -1,0 +1,57 @@
+# Using a table's clustering
+
+**Problem.** A clustered table cost a sort, and gave little back. A look-up read every chunk, a join or a `MERGE` with a large other side shuffled the whole table, and the risk job shuffled 176 MB where raw files gave 224.
+
+Unless it says otherwise, each figure is for 2 GB of claims on four peers of a busy machine. Bytes repeat to 1%. CPU seconds vary by a fifth.
+
+## Look-ups
+
+Each part notes the first hash of each chunk, which costs the seats 8 bytes a chunk. That leaves one chunk in every layer, and each night adds a layer. So each chunk also carries a Bloom filter of its keys, in the form that `put --index` writes.
+A look-up of one policy reads 22 MB of 2,017. The erasure's search still goes by whole parts.
+
+## Joins
+
+| Option | Verdict |
+|---|---|
+| A task for each range of hashes, which fetches that range of every layer | Chunks lie anywhere, so the whole table would cross the network, and each task would read a chunk of every night's corrections |
+| A filter of the other side's keys for each part, like a vector | Good for a `MERGE`. Useless for claims and their policies, where every row matches |
+| One filter, broadcast in many windows | Every PC would fetch all of it: 2 GB for 500 million keys |
+| **Store the other side in hash order, and give each split the slices that it overlaps** | To the fragment it is a broadcast, so every kind of join that allows one works unchanged |
+
+Only the last was built.
+
+A sparse layer would need all the other side for a few rows. So parts are told apart by **density**, and those whose slices would outweigh them twice are joined in the old way.
+If the other side's unmatched rows count, as for a `MERGE`'s inserts, the slices only drop the table's rows that can't match.
+
+| Shuffled, MB; tasks' seconds | Raw files | Clustered |
+|---|--:|--:|
+| Claims with their 831,000 policies | 211; 17.3 | 28; 7.2 |
+| The same, as a left join of a third of the claims | 91; 9.2 | 28; 5.9 |
+| Two joins in a row | 172; 15.6 | 38; 7.6 |
+| Sum and count by policy, with no new code | 27; 6.6 | 8; 3.5 |
+| Median and distinct count by policy, likewise | 290; 22.1 | 110; 15.7 |
+
+One run each. The 28 MB are the policies alone.
+
+**What went wrong:** the first draft forgot the clustering where it united the dense and the sparse rows. A fresh table hid that. After one `UPDATE`, a second join shuffled everything.
+
+**Not built:** groupings that need all of a key's rows in one task. A key may straddle two chunks, or have rows in any layer. Setting those apart takes a second scan and a hash of every row, which we expect to cost more than the shuffle that is left.
+
+## The risk job
+
+**A wrong guess:** we expected its combiner to fold a claim's five transactions by itself, once they lay together. It never ran. A combiner with fields of its own served only kept state, since on raw files it would widen every record and fold none.
+
+| | Shuffled, MB | CPU s |
+|---|--:|--:|
+| Raw files | 224 | 12.8 to 15.1 |
+| Clustered | 176 | Not measured |
+| The combiner runs in maps of clustered input | 60.0 | 10.7, 10.9 |
+| A key's rows are in the order of the next column | 59.5 | 9.7, 10.7 |
+| A run of equal keys takes one search and one hash, in a batch that fits the cache | 59.6 | 9.5, 10.1 |
+
+The last two are within the noise here. In a profile, folding fell from 38% of the workers' time to 26%, over half of which is the job's own code.
+The order should matter at full size, where the busiest policy fills many maps and its claims would otherwise not meet. That wasn't run.
+
+Reducing in the maps would leave almost no shuffle. It isn't built: the engine would have to prove that a job's group follows from the key, parts would no longer be a reducer's, and most policies have a row in some later layer anyway.
+
+The sort that makes the table costs 60 to 80 CPU s for each GB, with no step over a quarter of it. That is ten risk runs.
