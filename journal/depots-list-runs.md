@@ -25,7 +25,7 @@ On the modelled Office it was 4 to 10%. The change was finished for what it does
 | Every holder is a source, and the order names them all | In a real night that is 2,000 contacts to each of 4,000 readers: 280 MB from the leader, and 700 for 10,000 PCs. Hence the cap of 128 lists |
 | Readers find the depots by asking each other | No cap is needed, but a broken link hides runs until the reduce |
 | One list, with a standing relay for every 32 readers | The least change, but still runs times readers over 32 |
-| A list and its pieces in one request | It saves 0.3 ms for each depot and round, but the keeper must guess what the reader holds. Rounds were made larger instead: 256 kB for each list |
+| A list and its pieces in one request | It saves 0.3 ms for each depot and round, but the keeper must guess what the reader holds. Rounds were made larger instead: 256 kB for each list, and [later 1 MB](serving-pieces.md#what-a-request-costs-on-real-machines) |
 
 Only the chosen one was built. The others were weighed on paper.
 

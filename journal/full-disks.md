@@ -34,7 +34,51 @@ Every size in the rules was scaled down alike, by 57. Ports were not capped. The
 | Backups | 36 | 122 | 0 |
 
 With the queue the disks wrote at their cap through most of the maps. The last run is of a later build, with other changes too. The first run also lost its leader for 19 s. The peers shared one file system, in which a capped
-write can hold up another peer's, so the bed may overstate the old collapse. **Load itself has not been run again.**
+write can hold up another peer's, so the bed may overstate the old collapse.
+
+## On Load itself
+
+The same 40 machines ran one build with the queue and without it.
+
+| | With | Without |
+|---|---|---|
+| Cold, s | 78.9 | 91.5 |
+| Calm, s | 73.7, 70.7, 76.1, 72.0 | 83.6, with a change of leader |
+| Repair in a calm job, GB | 0 to 4.4 | 12 |
+
+So the queue gains about 12 s. **But the cores are then the limit, and not the disks.** The job takes 9.9 CPU s/GB, which is 50 s on 80 cores, and the host takes 9 s more. The disks need 39.
+
+| Seconds into a job of 70.7 | The cores, % | |
+|---|---|---|
+| 3 to 21 | 93 busy or stolen | Workers run ahead, until each slot has three maps under way |
+| 21 to 48 | 9 to 29 idle, mostly waiting for the disk | A store takes 6.4 s on average, where a disk needs 0.4 |
+| 48 to 54 | 23, and then 69, idle | The last stores drain |
+| 54 to 69 | 90 to 99 busy, after the start | Reduces. Disks and ports are idle |
+
+On one machine the tunnel had 25% of the samples, the network thread 14, the threads of streams 18 and the worker 19. Nearly half of those 18 went on fresh pages for the file cache, at about 3 s a GB.
+That is twenty times what zeroing costs, so we take it for the host's work. Dropping runs from the cache once they are gathered would recycle pages there, but on a real PC it would only send late readers to the disk. It was not built.
+
+Overlapping the phases can't gain much while the cores are full in both. With no idle core at all the job would take 58 s.
+
+## Reading input ahead
+
+A worker read each column of each chunk at the moment that it needed it: about 17 reads for a chunk, one after another, each behind whatever the disk was writing.
+
+| Option | Verdict |
+|---|---|
+| The peer reads a queued map's chunks | Portable, but it doesn't know the job's columns. It would read 100% for 58, and a whole map at once |
+| A thread in the worker | Portable too. But a task that leaves a thread running costs its worker, and a hermetic task's thread would keep that task's limits |
+| **The worker tells the system what it will read** | No thread. It learns the columns from the job's first chunk, and keeps six chunks ahead. A sample reads nothing to its end, and so fetches nothing. Linux only |
+
+Four real peers mapped 2 GB in 8 maps, with their cache emptied and their reads capped at 120 MB/s in all. The builds took turns on a busy machine.
+
+| | Before | After |
+|---|---|---|
+| Maps done, s | 4.4, 4.3, 4.2 | 3.8, 3.6, 3.8 |
+| Slots' seconds in the maps | 12.4, 12.1, 12.3 | 9.7, 9.8, 10.7 |
+| MB read | 300 to 303 | 343 to 349 |
+
+The extra bytes were files' first chunks, which begin with a frame of text and were fetched whole. That was mended afterwards. **Load has not run with it.**
 
 ## What failed
 

@@ -90,6 +90,7 @@ These were tried in a loop of four processes that store and gather runs of 2.7 M
 |---|---|---|---|
 | The network thread joins TLS records into whole frames, which holders write with no further copy | 15.1, 15.8 | 14.5, 15.7 | Within the noise. Dropped |
 | Pieces go to the disk's cache, and not to `/dev/shm`; unpaced | 10.8, 11.4 | 10.8, 10.7 | Likewise |
+| `SCHED_BATCH`, so that a peer's thread that wakes doesn't displace a worker | 15.1, 16.1 | 14.5, 14.6 | A third of the switches. But on real Load the job took 72.1 s, against 72.0. Dropped |
 | The optimising compiler | 15.1 | 21.4 | It doesn't repay itself within a gigabyte |
 
 **Not built: small pages inside the leader's word to readers,** which would end the requests for lists. It might save 1% of the Fleet's job. But the leader's bytes would again grow with runs times readers, and no small test would use the keepers.

@@ -21,7 +21,7 @@ Each reduce was ordered only when the one before had computed, and asked the lea
 
 - **Paces.** The leader keeps each PC's geometric mean time for a byte, beside the PCs that ran such tasks at the same time. A cold first task doesn't count.
 - **Homes are balanced by time** (`HomeBalance`), from 30% of the maps to the last reduce. A home that would end over half a reduce after the ideal sheds ranges to those that would end first, if the range can be gathered by then.
-  A quick PC is trusted only with the square root of its speed, since it may just have had less to send.
+  Only [some of a PC's pace in the maps](#what-the-maps-say-of-the-reduces) is expected to last.
 - A PC that is twice as slow as most takes no other's range, and backs no reduce up, until nothing has finished for as long as it would take.
 - **A slot's next reduce is queued** behind its first, if reduces should take under 3 s and the PC keeps pace. It is taken back if the first proves both long and late.
 - **A reduce's order says where to store** its first eight chunks, if reduces take under 5 s. It asks the leader only if one of those PCs fails.
@@ -55,6 +55,23 @@ On the modelled Office the reduces still take three waves' time, 10.7 s for 6.6 
 Finer ranges would cure that, but with 36,000 maps a piece is already 1.6 kB. Real machines differ more, and their quick ones should absorb the extra ranges. **None of this has been timed on real machines yet.**
 
 The client's last second is not traced. In the model the leader's thread is full for that long: it frees the runs, tells 800 PCs to forget the job and orders the output's repair, all ahead of the second round of tags that the answer waits for.
+
+## What the maps say of the reduces
+
+At first a slow PC's pace was taken at face value, and a quick one's by its square root. In a calm job on the real Fleet, 28 homes then had one range and 36 had three or four.
+Many of the "slow" ones were done with their range after the usual 1.2 s, and fetched another's, which took 0.5 to 1.6 s. They were among the last to end.
+
+These are the geometric means of four warm jobs.
+
+| A PC's maps took, over the usual | 0.47 | 0.61 | 0.78 | 1 | 1.28 | 1.65 | 2.12 | 2.72 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Its reduces took | 0.79 | 0.88 | 0.94 | 1 | 1.11 | 1.21 | 1.51 | 1.58 |
+| Reduces measured | 51 | 141 | 474 | 476 | 307 | 112 | 26 | 5 |
+
+So the power is about 0.4, and the correlation only 0.3 to 0.4. A map shares its cores with the shuffle, of which some machines carry more.
+Now 60% of a PC's difference is discounted, up to a factor of 1.6, so a PC that is five times as slow still counts as three. Its own reduces soon outweigh its maps.
+
+That is fitted to a bed whose cores are all of a kind. A PC whose cores are really half as fast is underrated until it has reduced. A task's CPU time would tell the two apart, but attempts don't report it.
 
 ## When reduces start
 
