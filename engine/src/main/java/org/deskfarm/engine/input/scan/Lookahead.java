@@ -60,7 +60,7 @@ final class Lookahead {
   }
 
   /** Of the job that this worker ran last, so that only its first map begins with none. */
-  private static volatile Habit last = new Habit(0);
+  private static Habit last = new Habit(0);
 
   private final List<Split> splits;
   private final Map<Long, Extent> extents;
@@ -85,9 +85,12 @@ final class Lookahead {
     this.splits = splits;
     this.extents = extents;
     this.disk = disk;
-    Habit known = last;
-    habit = job != 0 && known.job == job ? known : new Habit(job);
-    last = habit;
+    habit = job == 0 ? new Habit(0) : habitOf(job);
+  }
+
+  private static synchronized Habit habitOf(long job) {
+    last = last.job == job ? last : new Habit(job);
+    return last;
   }
 
   /** The task reads on in a part of some chunk's tables, or in its text. */
@@ -111,7 +114,8 @@ final class Lookahead {
           prefetch(extent, extent.getPosition(), Math.min(START_BYTES, extent.getLength()));
         }
       }
-      for (fetched = Math.max(fetched, split); fetched < Math.min(end, split + CHUNKS_AHEAD); ) {
+      fetched = Math.max(fetched, split);
+      while (fetched < Math.min(end, split + CHUNKS_AHEAD)) {
         fetch(files, fetched++, parts);
       }
     } catch (IOException _) {
