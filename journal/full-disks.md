@@ -78,7 +78,7 @@ Four real peers mapped 2 GB in 8 maps, with their cache emptied and their reads 
 | Slots' seconds in the maps | 12.4, 12.1, 12.3 | 9.7, 9.8, 10.7 |
 | MB read | 300 to 303 | 343 to 349 |
 
-The extra bytes were files' first chunks, which begin with a frame of text and were fetched whole. That was mended afterwards. **Load has not run with it.**
+The extra bytes were files' first chunks, which begin with a frame of text and were fetched whole. That was mended afterwards. On Load a build with it, and with other changes, took 69.4 s where the earlier one took 72. That is one run.
 
 ## What failed
 

@@ -84,6 +84,18 @@ So the number of messages counts, and their size hardly does. A home asked each 
 | Pieces move in frames of 512 kB, and a reader on a quick link wakes once for each | A tenth fewer switches in the loop below |
 | While maps run, a list's keeper gets 5 s and not 1 | In a cold job over 200 such requests took more than 1.5 s, behind handshakes. Each made its reader connect to the other keeper too |
 
+The Fleet then ran with all three. It had other machines, on which plain TCP cost 9% more, and other changes too, so this is not their gain alone.
+
+| | Before | After |
+|---|---|---|
+| Calm, s | 22.3, 20.2 | 20.6, 22.4, 19.2 |
+| Peers' CPU s/GB | 5.4, 5.0 | 4.6, 4.4, 4.1 |
+| Workers', which these changes don't touch | 5.3, 4.9 | 4.8, 4.7, 4.5 |
+| A map's store, ms: the median; the slowest 1% | 276; 1,000 | 200; 1,190 |
+| New connections in a cold job | 13,900 | 10,500 |
+
+**The peers got a sixth cheaper, and the job hardly shorter.** Each round now shows as a dip of half a second in the workers' share of the cores. Still larger rounds could save 1 or 2% more, and would hold the last stores up longer.
+
 These were tried in a loop of four processes that store and gather runs of 2.7 MB, over a loopback paced to 1.5 Gb/s, beside two busy processes. Cells are CPU s for each GB of runs, of all four.
 
 | Tried | Before | After | Verdict |

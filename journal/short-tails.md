@@ -71,6 +71,9 @@ These are the geometric means of four warm jobs.
 So the power is about 0.4, and the correlation only 0.3 to 0.4. A map shares its cores with the shuffle, of which some machines carry more.
 Now 60% of a PC's difference is discounted, up to a factor of 1.6, so a PC that is five times as slow still counts as three. Its own reduces soon outweigh its maps.
 
+On the next Fleet 13 to 16 homes had one range, where 22 to 28 had. **But the reduces were no shorter:** about 5 s, for 2.7 s of computing in each slot. The last were single reduces of 3 to 4.5 s, and ranges that were fetched late.
+Before them each slot stands idle for 1.3 to 2.1 s, while the last maps fetch their input from other PCs and store their runs.
+
 That is fitted to a bed whose cores are all of a kind. A PC whose cores are really half as fast is underrated until it has reduced. A task's CPU time would tell the two apart, but attempts don't report it.
 
 ## When reduces start
@@ -82,6 +85,9 @@ They could start before the last map if each zone had two bands, mapped in turn,
 | The night, held by its disks | 20 | 83 |
 | 40 PCs with 400 GB, likewise | 7 | 15 |
 | The Fleet and the Office, whose cores are full in both phases | 0 | More |
+
+[Load's cores are nearly full in both phases too](full-disks.md#on-load-itself). What idles them is the wait for the last stores: 3 to 4 s there, and about 1 s on the Fleet.
+A run could be listed once it is computed, and a reduce begin on it, since `Winners` refuses one that read other runs than the winners. That is not built.
 
 ## Earlier trials, for storms
 
