@@ -232,6 +232,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [Cold tasks](cold-tasks.md), and why workers are no longer warmed up
 - [Sealing frames](cold-aes-gcm.md) in a JVM that lives a few seconds
 - [What a cluster's first jobs pay for](first-jobs.md)
+- [Why a cold Fleet takes twice as long](cold-fleet.md), and what little cures it
 - [Which processes get the optimising compiler](compilers.md)
 
 ## Living in an office

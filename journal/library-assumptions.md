@@ -62,7 +62,7 @@ found. No library source was read this time: each assumption was tried instead.
 
 After its 100th caller, a peer has Conscrypt check certificates' signatures (d70119c). Only that arithmetic
 moved: the JDK still builds the chain and checks dates and rights, and roles, names and revocations are
-checked afterwards. Outgoing connections never switch. Two things were weak, and 8cc7efb changed them.
+checked afterwards. Outgoing connections never switch. Two things were weak, and 8cc7efb changed them. Since then, [every check is native](cold-fleet.md#peers).
 
 | We assumed | In fact | Now |
 |---|---|---|
