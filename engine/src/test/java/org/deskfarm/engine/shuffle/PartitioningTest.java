@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.engine.TaskContext;
@@ -75,6 +76,21 @@ class PartitioningTest extends ShuffleFixture {
       found.add((int) partition[0]);
     }
     assertThat(found).containsExactly(99, 242, 273, 247);
+  }
+
+  /** Kept state holds sums of these hashes. This one is 0.5.0's. */
+  @Test
+  void textsOfEachLengthHashAsTheyDid() {
+    Rows rows = new Rows(new RecordLayout(List.of(TEXT), 1, 1));
+    byte[] text = new byte[40];
+    new Random(1).nextBytes(text);
+    long sum = 0;
+    for (int length = 0; length <= text.length; length++) {
+      rows.clear();
+      rows.setText(0, 0, text, 0, length);
+      sum += RowHash.extend(RowHash.SEED, rows, 0, 0);
+    }
+    assertThat(sum).isEqualTo(-8137189996298405480L);
   }
 
   @Test
