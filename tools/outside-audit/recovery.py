@@ -6,8 +6,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from client import wait_until
-from faults import await_recovery, cut_power
+from client import Outage, wait_until
+from faults import Weather, await_recovery, cut_power
 from office import Office
 from samples import Tree, echoed, expect, lines, tiny_files, write
 
@@ -83,6 +83,19 @@ def recover_without_logs(office: Office, held: list[int]) -> None:
     office.recoveries.append(office.now())
     office.note("recovery says", office.must("admin", "recover").out)
     await_recovery(office)
+
+
+def lose_logs(weather: Weather) -> None:
+    """In three blackouts."""
+    office = weather.office
+    for _ in range(3):
+        time.sleep(weather.draw.uniform(15, 30))
+        held = members(office)[1]
+        outage = Outage(office.now(), set(office.peers), set())
+        office.outages.append(outage)
+        cut_power(office, office.peers)
+        recover_without_logs(office, held)
+        outage.end = office.now()
 
 
 def run(office: Office, draw: random.Random) -> None:

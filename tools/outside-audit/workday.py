@@ -1,15 +1,14 @@
 """Syncs, queries, snapshots, changes of rights, puts under a quota and backups, all at once and through faults."""
 import random
-import time
 from typing import Callable
 
 from backups import Backups
-from client import Client, Outage
-from faults import Weather, cut_power
+from client import Client
+from faults import Weather
 from office import Office
 from queries import Queries
 from quotas import Quota
-from recovery import members, recover_without_logs
+from recovery import lose_logs
 from rights import Rights
 from roles import Role, Roles
 from snapshots import Snapshots
@@ -44,13 +43,4 @@ def run(office: Office, draw: random.Random, play: Callable[[Weather], None]) ->
 
 def run_through_recoveries(office: Office, draw: random.Random) -> None:
     """The record of reads is not judged, since a recovery may lose its newest entries."""
-    def disasters() -> None:
-        for _ in range(3):
-            time.sleep(draw.uniform(15, 30))
-            held = members(office)[1]
-            outage = Outage(office.now(), set(office.peers), set())
-            office.outages.append(outage)
-            cut_power(office, office.peers)
-            recover_without_logs(office, held)
-            outage.end = office.now()
-    Workday(office, draw).run(disasters)
+    Workday(office, draw).run(lambda: lose_logs(Weather(office, draw)))
