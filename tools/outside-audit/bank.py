@@ -1,4 +1,5 @@
 """A declared table with its writers and readers, and stored simulations, all at once and through faults."""
+import itertools
 import random
 from functools import partial
 from typing import Callable
@@ -22,8 +23,9 @@ class Bank:
         self.transfer = partial(self.ledger.transfer, user=self.ledger.owner)
 
 
-def any_of(*roles: Role) -> Role:
-    return lambda draw: draw.choice(roles)(draw)
+def in_turn(*roles: Role) -> Role:
+    turns = itertools.cycle(roles)
+    return lambda draw: next(turns)(draw)
 
 
 def run(office: Office, draw: random.Random, play: Callable[[Weather], None]) -> None:
@@ -31,9 +33,9 @@ def run(office: Office, draw: random.Random, play: Callable[[Weather], None]) ->
     ledger, readers = bank.ledger, bank.readers
     roles: list[Role] = [
         bank.transfer, partial(ledger.transfer, user=ledger.clerk),
-        any_of(ledger.load, ledger.load, ledger.compact, ledger.erase),
-        any_of(readers.query, readers.query, readers.script, readers.fetch, readers.snapshot, readers.turn_rights),
-        readers.driver, any_of(readers.driver, readers.bucket), bank.simulations.run]
+        in_turn(ledger.load, ledger.erase, ledger.load, ledger.compact),
+        in_turn(readers.snapshot, readers.query, readers.script, readers.turn_rights, readers.query, readers.fetch),
+        readers.driver, in_turn(readers.driver, readers.bucket), bank.simulations.run]
     with readers.gateway:
         Roles(office, draw, rest=0.5).play(lambda: play(Weather(office, random.Random(draw.random()))), roles)
     readers.finish(draw)
