@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.ObjectHeader;
 import org.deskfarm.format.object.ObjectVerifier;
@@ -37,6 +38,12 @@ final class LocalTerm implements Summand {
   public void addTo(SumBlock sum, int length, SumBlock spare) throws IOException {
     skipToStart(spare);
     sum.add(coefficient, spare, readSome(spare, length));
+  }
+
+  @Override
+  public void read(SumBlock into, int length) throws IOException {
+    skipToStart(into);
+    Arrays.fill(into.bytes, readSome(into, length), length, (byte) 0);
   }
 
   /** What comes before it is read too, since the checksums cover it. */

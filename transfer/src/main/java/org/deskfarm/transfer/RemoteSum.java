@@ -62,6 +62,11 @@ final class RemoteSum implements Summand {
   }
 
   @Override
+  public void read(SumBlock into, int length) throws IOException {
+    receive(into, length);
+  }
+
+  @Override
   public void finish(SumBlock spare) throws IOException {
     receive(spare, 0);
   }

@@ -5,6 +5,7 @@ import java.io.InterruptedIOException;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.transfer.Resumption;
 import org.deskfarm.format.wire.Locate;
+import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.net.BulkStream;
 
 /** An object that is rebuilt by one {@link Sum} after another, as a {@link Resumption} says. */
@@ -37,7 +38,10 @@ final class ResumedSum implements Bytes {
   }
 
   private Bytes rest() {
-    return new Sum(holders, resumption.recipe(), reached, length).hasty(resumption.hasty());
+    Recipe recipe = resumption.recipe();
+    return recipe.getSparesCount() > 0
+        ? new BlockRace(holders, recipe, reached, length, resumption::doesWithout)
+        : new Sum(holders, recipe, reached, length).hasty(resumption.hasty());
   }
 
   private boolean hasRecipe() throws IOException {

@@ -26,6 +26,9 @@ public final class Resumption {
   private final Set<String> gone = new LinkedHashSet<>();
   private Recipe recipe;
 
+  /** As of the last try. One peer may hold several blocks of a race. */
+  private int goneBefore;
+
   Resumption(long object, Recipe recipe, Set<String> failed) {
     this.failed = List.copyOf(failed);
     this.object = object;
@@ -41,18 +44,27 @@ public final class Resumption {
     return recipe.getTermsCount() >= MANY_TERMS;
   }
 
+  /** A spare has taken this holder's place. */
+  public void doesWithout(HolderFailure failure) {
+    gone.add(failure.getPeer());
+  }
+
   /** False if a copy was bad, since the bytes so far may then be wrong. */
   public boolean survives(HolderFailure failure) {
     recipe = SumPlan.after(failure, recipe);
-    return gone.add(failure.getPeer()) && failure.getObject() == 0;
+    gone.add(failure.getPeer());
+    boolean isNews = gone.size() > goneBefore;
+    goneBefore = gone.size();
+    return failure.getObject() == 0 && isNews;
   }
 
   /**
-   * What to ask the leader before carrying on, if a term has lost its last holder, and no spare is
-   * left.
+   * What to ask the leader before carrying on, if a term has lost its last holder or the spares are
+   * spent.
    */
   public @Nullable Locate question() {
-    return recipe.getTermsList().stream().allMatch(term -> term.getHoldersCount() > 0)
+    return recipe.getSparesCount() == 0
+            && recipe.getTermsList().stream().allMatch(term -> term.getHoldersCount() > 0)
         ? null
         : Locate.newBuilder().addObjects(object).addAllAvoid(failed).addAllAvoid(gone).build();
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.HolderFailure;
@@ -86,33 +87,31 @@ public final class SumPlan {
     return speakers;
   }
 
-  /**
-   * What to try after a failure: a spare takes the place of a term that has lost its last holder.
-   * If it is the same recipe, nothing is left to try.
-   */
+  /** What to try after a failure. If it is the same recipe, nothing is left to try. */
   public static Recipe after(HolderFailure failure, Recipe recipe) {
     UnaryOperator<Term> remaining =
         term ->
             failure.getObject() == 0 || failure.getObject() == term.getObject().getId()
                 ? without(failure.getPeer(), term)
                 : term;
-    List<Term> terms = new ArrayList<>(recipe.getTermsList().stream().map(remaining).toList());
-    List<Term> spares = new ArrayList<>(recipe.getSparesList().stream().map(remaining).toList());
-    spares.removeIf(spare -> spare.getHoldersCount() == 0);
-    int unused = spares.size();
-    terms.replaceAll(
-        term -> term.getHoldersCount() > 0 || spares.isEmpty() ? term : spares.removeFirst());
-    Recipe.Builder next =
-        Recipe.newBuilder().addAllTerms(terms).addAllSpares(spares).setBlock(recipe.getBlock());
-    if (spares.size() < unused) {
-      int[] coefficients =
-          ReedSolomon.coefficients(
-              terms.stream().mapToInt(Term::getBlock).toArray(), recipe.getBlock());
-      for (int i = 0; i < coefficients.length; i++) {
-        next.getTermsBuilder(i).setCoefficient(coefficients[i]);
-      }
-    }
-    return next.build();
+    return Recipe.newBuilder()
+        .addAllTerms(recipe.getTermsList().stream().map(remaining).toList())
+        .addAllSpares(recipe.getSparesList().stream().map(remaining).toList())
+        .setBlock(recipe.getBlock())
+        .build();
+  }
+
+  /** Of a recipe with spares: every block that may be asked for, as it is. */
+  public static List<Term> runners(Recipe recipe) {
+    return Stream.concat(recipe.getTermsList().stream(), recipe.getSparesList().stream())
+        .map(term -> term.toBuilder().setCoefficient(1).build())
+        .toList();
+  }
+
+  /** What to multiply the first of those {@link #runners} by. */
+  public static int[] coefficients(Recipe recipe, List<Term> first) {
+    return ReedSolomon.coefficients(
+        first.stream().mapToInt(Term::getBlock).toArray(), recipe.getBlock());
   }
 
   public static Term without(String peer, Term term) {

@@ -78,7 +78,10 @@ final class ModelSum {
       Runnable summed,
       Consumer<HolderFailure> failed) {
     recipe = resumption == null ? recipe : resumption.recipe();
-    var attempt = new Try(recipe.getTermsList(), length, resumption != null && resumption.hasty());
+    Run attempt =
+        resumption != null && recipe.getSparesCount() > 0
+            ? new Race(length, resumption)
+            : new Try(recipe.getTermsList(), length, resumption != null && resumption.hasty());
     attempt.run(
         summed,
         failure -> {
@@ -113,7 +116,79 @@ final class ModelSum {
     return sum;
   }
 
-  private final class Try {
+  private interface Run {
+    void run(Runnable summed, Consumer<HolderFailure> failed);
+
+    /** The bytes that it had given when it failed. */
+    long reached();
+  }
+
+  /** As {@code BlockRace}, but the same blocks give every stretch. */
+  private final class Race implements Run {
+    private final long length;
+    private final Resumption resumption;
+    private final List<Term> arrived = new ArrayList<>();
+    private final List<Try> running = new ArrayList<>();
+    private long reached;
+
+    Race(long length, Resumption resumption) {
+      this.length = length;
+      this.resumption = resumption;
+    }
+
+    @Override
+    public void run(Runnable summed, Consumer<HolderFailure> failed) {
+      int width = recipe.getTermsCount();
+      for (Term term : SumPlan.runners(recipe)) {
+        running.add(new Try(List.of(term), length, true));
+      }
+      for (Try runner : List.copyOf(running)) {
+        runner.run(
+            () -> {
+              if (running.remove(runner)
+                  && arrived.addAll(runner.wanted)
+                  && arrived.size() == width) {
+                end();
+                decode();
+                summed.run();
+              }
+            },
+            failure -> {
+              if (!running.remove(runner)) {
+                return;
+              } else if (arrived.size() + running.size() >= width) {
+                resumption.doesWithout(failure);
+              } else {
+                end();
+
+                failed.accept(failure);
+              }
+            });
+      }
+    }
+
+    @Override
+    public long reached() {
+      return reached;
+    }
+
+    private void end() {
+      running.forEach(runner -> runner.transfer.cancel());
+      reached = running.stream().mapToLong(Try::reached).min().orElse(0);
+      running.clear();
+    }
+
+    private void decode() {
+      int[] coefficients = SumPlan.coefficients(recipe, arrived);
+      var decoded = Recipe.newBuilder();
+      for (int i = 0; i < coefficients.length; i++) {
+        decoded.addTerms(arrived.get(i).toBuilder().setCoefficient(coefficients[i]));
+      }
+      recipe = decoded.build();
+    }
+  }
+
+  private final class Try implements Run {
     private final List<Term> wanted;
     private final ModelTransfer transfer = new ModelTransfer(activity);
     private final long length;
@@ -126,12 +201,13 @@ final class ModelSum {
       this.length = length;
     }
 
-    /** The bytes that it had given when it failed. */
-    long reached() {
+    @Override
+    public long reached() {
       return transfer.endedWith;
     }
 
-    void run(Runnable summed, Consumer<HolderFailure> failed) {
+    @Override
+    public void run(Runnable summed, Consumer<HolderFailure> failed) {
       Station here = activity.station;
       LongList own = new LongArrayList();
       open(here, wanted, own, everyTermHere);

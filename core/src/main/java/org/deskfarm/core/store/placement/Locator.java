@@ -210,7 +210,7 @@ public final class Locator {
     return recipe.build();
   }
 
-  /** Spares save a reader a question for each source that goes. */
+  /** A sum waits for its slowest source, and begins again for each that goes. */
   private Recipe recipeForPeer(long id, List<Source> ranked) {
     List<Source> needed = needed(id, ranked);
     int width = needed.size();

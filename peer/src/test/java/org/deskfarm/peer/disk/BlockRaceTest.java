@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import org.deskfarm.core.transfer.ReedSolomon;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Acquire;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A group of three chunks and three blocks of parity, each on the peer of its own number. */
-class SpareBlocksTest extends OfficeTest {
+class BlockRaceTest extends OfficeTest {
   private static final int WIDTH = 3;
 
   private final List<Term> blocks = new ArrayList<>();
@@ -52,12 +53,14 @@ class SpareBlocksTest extends OfficeTest {
 
   @ParameterizedTest
   @CsvSource({"1, 2", "3, 1", "2, 5", "4, 3", "5, 4"})
-  void sparesStandInForSourcesThatHaveGone(int one, int other) throws Exception {
-    peer(one).close();
-    peer(other).close();
+  void neitherASourceThatHangsNorOneThatHasGoneIsWaitedFor(int hung, int gone) throws Exception {
+    var hang = new CountDownLatch(1);
+    peer(hung).mayServe = hang;
+    peer(gone).close();
 
     lost.assertInFiles(office.fetch(peer(6), List.of(lost.piece(1))), 1);
 
+    hang.countDown();
     assertThat(peer(6).fileOf(lost.id())).hasBinaryContent(lost.array());
   }
 
