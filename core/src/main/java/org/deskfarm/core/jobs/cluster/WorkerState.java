@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.cluster;
 
+import org.deskfarm.format.wire.Stage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -99,6 +100,11 @@ public final class WorkerState {
       load += attempt.needsSlot(now) ? 1 : 0;
     }
     return load;
+  }
+
+  /** Whether a reduce has a slot, or is about to take one. */
+  public boolean isReducing() {
+    return attempts.stream().anyMatch(each -> each.task.hasRange() && (each.stage == Stage.COMPUTING || each.stage == Stage.QUEUED));
   }
 
   /** Whether each slot has run one task of some other job for a good while. */

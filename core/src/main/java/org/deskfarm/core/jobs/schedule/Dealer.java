@@ -196,6 +196,7 @@ final class Dealer {
       fill(workers, hungry, List.of(Search.LOCAL), 1, now);
     }
     fill(workers, hungry, FAR_AND_NEAR, 1, now);
+    hungry.stream().filter(run -> !run.planner.yielding()).forEach(run -> queueReruns(workers, run, now));
     hungry.stream()
         .filter(run -> run.planner.small.crowded())
         .forEach(run -> queueAtInput(workers, run));
@@ -312,6 +313,15 @@ final class Dealer {
           && worker.hasRoom(run.job.taskMemory(), 1, overtaken, context.now())) {
         queueBehindOthers(worker, run, FAR_AND_NEAR);
       }
+    }
+  }
+
+  /** Reduces wait for all of them, so no slot should wait for a slow leader between two. */
+  private void queueReruns(List<WorkerState> workers, JobExecution run, long now) {
+    int depth = run.planner.rerunsPerSlot();
+    if (depth > 1) {
+      List<WorkerState> warm = workers.stream().filter(worker -> !worker.coldAmongOthers() && !worker.isReducing()).toList();
+      fill(warm, new ArrayList<>(List.of(run)), List.of(Search.URGENT), depth, now);
     }
   }
 

@@ -57,6 +57,7 @@ final class Planner {
 
   private static final long STILL_REBUILD_MILLIS = 5_000;
   private static final int SLIGHT_PART = 4;
+  private static final int MOST_RERUNS_PER_SLOT = 4;
 
   /** Splits that are looked up when a job begins; and in each tick, however busy. */
   private static final int FIRST_SURVEY = 5_000;
@@ -249,6 +250,11 @@ final class Planner {
             || purity.hasWork()
             || (reducing() && !job.winners.complete())
         : sampler.hasWork();
+  }
+
+  /** How many tasks a slot may have at once, while more lost maps are due than there are slots. */
+  int rerunsPerSlot() {
+    return !mapsAreShort() ? 1 : Math.min(MOST_RERUNS_PER_SLOT, 1 + 2 * claims.reruns.size() / Math.max(1, context.slots()));
   }
 
   /** Whether a map is waiting to start. */
@@ -447,7 +453,7 @@ final class Planner {
             || purity.anyFailure())
         && (leases.measured(worker)
             || (reducing() && reduces.areQueued())
-            || worker.load(context.now()) < worker.slots()
+            || worker.load(context.now()) < rerunsPerSlot() * worker.slots()
             || prefers(worker));
   }
 

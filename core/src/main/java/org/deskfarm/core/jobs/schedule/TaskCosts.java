@@ -25,6 +25,7 @@ import org.deskfarm.format.wire.TaskName;
  */
 final class TaskCosts {
   private static final int SEVERAL_MAPS = 4;
+  private static final long COLD_WAIT_MILLIS = 4_000;
   private static final long WARM_WAIT_MILLIS = 400;
   private static final long UNTRIED_WAIT_MILLIS = 2_000;
 
@@ -111,7 +112,7 @@ final class TaskCosts {
 
   /** Whether no peer that is worth waiting for is cheaper. */
   boolean cheapest(WorkerState worker, TaskName task) {
-    if (waitsForWarmer(worker, task) || !awaitedForLastTry(worker, task).isEmpty()) {
+    if (waitsForWarmer(worker, task) || isTooColdToRerun(worker, task) || !awaitedForLastTry(worker, task).isEmpty()) {
       return false;
     }
     int cost = cost(worker, task);
@@ -147,6 +148,11 @@ final class TaskCosts {
                 !job.failedOn(task).contains(peer)
                     && blocklist.doubt(Tasks.key(task), peer, context.now()) == 0)
         .toList();
+  }
+
+  /** Among busy peers a new worker's first map takes many seconds, which reduces would wait. */
+  private boolean isTooColdToRerun(WorkerState worker, TaskName task) {
+    return !task.hasRange() && waitedMillis(task) < COLD_WAIT_MILLIS && !mappers.isEmpty() && isCold(worker) && !job.winners.open(task);
   }
 
   /** Whether no idle PC is about to take it. */
