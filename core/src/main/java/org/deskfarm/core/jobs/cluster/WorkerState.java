@@ -1,6 +1,5 @@
 package org.deskfarm.core.jobs.cluster;
 
-import org.deskfarm.format.wire.Stage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -9,6 +8,7 @@ import org.deskfarm.core.env.TaskMemory;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.CorePool;
 import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.Stage;
 
 /** A present peer and the attempts that it has been given. */
 public final class WorkerState {
@@ -104,7 +104,11 @@ public final class WorkerState {
 
   /** Whether a reduce has a slot, or is about to take one. */
   public boolean isReducing() {
-    return attempts.stream().anyMatch(each -> each.task.hasRange() && (each.stage == Stage.COMPUTING || each.stage == Stage.QUEUED));
+    return attempts.stream()
+        .anyMatch(
+            each ->
+                each.task.hasRange()
+                    && (each.stage == Stage.COMPUTING || each.stage == Stage.QUEUED));
   }
 
   /** Whether each slot has run one task of some other job for a good while. */

@@ -196,7 +196,9 @@ final class Dealer {
       fill(workers, hungry, List.of(Search.LOCAL), 1, now);
     }
     fill(workers, hungry, FAR_AND_NEAR, 1, now);
-    hungry.stream().filter(run -> !run.planner.yielding()).forEach(run -> queueReruns(workers, run, now));
+    hungry.stream()
+        .filter(run -> !run.planner.yielding())
+        .forEach(run -> queueReruns(workers, run, now));
     hungry.stream()
         .filter(run -> run.planner.small.crowded())
         .forEach(run -> queueAtInput(workers, run));
@@ -320,7 +322,10 @@ final class Dealer {
   private void queueReruns(List<WorkerState> workers, JobExecution run, long now) {
     int depth = run.planner.rerunsPerSlot();
     if (depth > 1) {
-      List<WorkerState> warm = workers.stream().filter(worker -> !worker.coldAmongOthers() && !worker.isReducing()).toList();
+      List<WorkerState> warm =
+          workers.stream()
+              .filter(worker -> !worker.coldAmongOthers() && !worker.isReducing())
+              .toList();
       fill(warm, new ArrayList<>(List.of(run)), List.of(Search.URGENT), depth, now);
     }
   }

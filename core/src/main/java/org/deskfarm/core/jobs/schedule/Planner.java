@@ -254,7 +254,10 @@ final class Planner {
 
   /** How many tasks a slot may have at once, while more lost maps are due than there are slots. */
   int rerunsPerSlot() {
-    return !mapsAreShort() ? 1 : Math.min(MOST_RERUNS_PER_SLOT, 1 + 2 * claims.reruns.size() / Math.max(1, context.slots()));
+    return !mapsAreShort()
+        ? 1
+        : Math.min(
+            MOST_RERUNS_PER_SLOT, 1 + 2 * claims.reruns.size() / Math.max(1, context.slots()));
   }
 
   /** Whether a map is waiting to start. */

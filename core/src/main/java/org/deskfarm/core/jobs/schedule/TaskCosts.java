@@ -112,7 +112,9 @@ final class TaskCosts {
 
   /** Whether no peer that is worth waiting for is cheaper. */
   boolean cheapest(WorkerState worker, TaskName task) {
-    if (waitsForWarmer(worker, task) || isTooColdToRerun(worker, task) || !awaitedForLastTry(worker, task).isEmpty()) {
+    if (waitsForWarmer(worker, task)
+        || isTooColdToRerun(worker, task)
+        || !awaitedForLastTry(worker, task).isEmpty()) {
       return false;
     }
     int cost = cost(worker, task);
@@ -152,7 +154,11 @@ final class TaskCosts {
 
   /** Among busy peers a new worker's first map takes many seconds, which reduces would wait. */
   private boolean isTooColdToRerun(WorkerState worker, TaskName task) {
-    return !task.hasRange() && waitedMillis(task) < COLD_WAIT_MILLIS && !mappers.isEmpty() && isCold(worker) && !job.winners.open(task);
+    return !task.hasRange()
+        && waitedMillis(task) < COLD_WAIT_MILLIS
+        && !mappers.isEmpty()
+        && isCold(worker)
+        && !job.winners.open(task);
   }
 
   /** Whether no idle PC is about to take it. */

@@ -50,7 +50,9 @@ public final class Repairer {
   private static final int WAITS = 24;
   private static final int TRIES_BESIDE_A_JOB = 48;
 
-  /** A new leader ticks once a second, and in a storm finds thousands of runs at their last copy. */
+  /**
+   * A new leader ticks once a second, and in a storm finds thousands of runs at their last copy.
+   */
   private static final int LAST_RUN_TRIES = 1_024;
 
   /** Runs wait for the same depots, so a few tell that those are busy. */
@@ -282,7 +284,8 @@ public final class Repairer {
     boolean linksAlone = true;
     long looked = placer.looksBeyondSamples();
     boolean givesWay = givesWay(line);
-    int mostTries = givesWay ? TRIES_BESIDE_A_JOB : line.need == Need.LAST_MAP_OUTPUT ? LAST_RUN_TRIES : TRIES;
+    int mostTries =
+        givesWay ? TRIES_BESIDE_A_JOB : line.need == Need.LAST_MAP_OUTPUT ? LAST_RUN_TRIES : TRIES;
     for (int tries = Math.min(mostTries, line.size()); tries > 0 && waits < mostWaits; tries--) {
       long id = queue.take(line);
       if (underway.busy(id)) {
