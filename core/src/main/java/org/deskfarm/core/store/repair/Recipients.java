@@ -36,8 +36,9 @@ final class Recipients {
   private static final long QUEUED_BYTES = 30_000_000;
 
   /**
-   * But only this much of copies that are not the last. More would keep last copies waiting, and
-   * take the cores from the maps whose end makes them needless (journal/a-real-storm.md).
+   * But only this much for each tick of copies that are not the last. More would keep last copies
+   * waiting, and take the cores from the maps whose end makes them needless
+   * (journal/a-real-storm.md).
    */
   private static final long RENEWED_BYTES = 8_000_000;
 
@@ -163,7 +164,7 @@ final class Recipients {
       long size = Math.max(1, table.size(id));
       queued =
           need == Need.RENEWAL
-              ? Math.clamp(RENEWED_BYTES / size, 1, MOST_QUEUED / 2)
+              ? Math.clamp(shares.lateTicks * RENEWED_BYTES / size, 1, MOST_QUEUED / 2)
               : Math.clamp(QUEUED_BYTES / size, ACQUIRES_PER_PEER, MOST_QUEUED);
     }
     return target.acquiring < queued + (need.urgent() ? 1 : 0)

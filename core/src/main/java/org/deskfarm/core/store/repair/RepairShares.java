@@ -13,6 +13,7 @@ final class RepairShares {
   /** Last copies have a share of each link to themselves, so nothing else can hold them up. */
   private static final double URGENT_SHARE = 0.3;
 
+  private static final long USUAL_TICK_MILLIS = 125;
   private static final double SHUFFLING_SHARE = 0.2;
   static final double IDLE_SHARE = 0.5;
 
@@ -21,6 +22,9 @@ final class RepairShares {
 
   final Budget routine;
   boolean shuffling;
+
+  /** How many usual ticks the last one took. Orders must last until the next. */
+  long lateTicks = 1;
 
   private final Budget urgent;
   private final Zones zones;
@@ -47,6 +51,7 @@ final class RepairShares {
   }
 
   void tickedAfter(long millis) {
+    lateTicks = Math.max(1, millis / USUAL_TICK_MILLIS);
     long gap = (long) (millis * monitor.severityOfChurn());
     urgent.nextTickIn(gap);
     routine.nextTickIn(gap);
