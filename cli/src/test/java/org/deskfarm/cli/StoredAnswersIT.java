@@ -148,6 +148,12 @@ final class StoredAnswersIT {
             "--format=parquet",
             "--partition-by=odd");
     String wrong = detach("sql", "SELECT m FROM '/raw'", "--after=" + job, "--output=/wrong");
+    String none =
+        detach("stream", "--after=" + job, "--input=/raw", "--output=/nothing", "--output-columns=a,b", "--reducers=0", "--mapper=sed d");
+    twins.sql("CREATE TABLE '/book' CLUSTER BY i AS FROM '/numbers' WHERE i < 100");
+    twins.sql("DELETE FROM '/book' WHERE i >= 10");
+    String counts =
+        detach("sql", "SELECT count(a) AS n FROM '/nothing' UNION ALL SELECT sum(i) FROM '/book'", "--after=" + none, "--output=/counts");
     assertThat(detach(totals)).isEqualTo(first);
     int leader = farm.leader();
     farm.awaitQuorumWithout(Set.of(leader));
@@ -158,6 +164,8 @@ final class StoredAnswersIT {
     assertThat(twins.sql("SELECT odd, due FROM '/lake' ORDER BY 1"))
         .isEqualTo("odd,due\n0,359982\n1,359988\n");
     assertThat(detach(totals)).isEqualTo(first);
+    twins.ok(List.of("job", "wait", counts));
+    assertThat(twins.sql("FROM '/counts' ORDER BY n")).isEqualTo("n\n0\n45\n");
     assertThat(twins.run(List.of("job", "wait", wrong)).err()).contains("\"m\" not found");
     try (Cluster cluster = farm.connect()) {
       assertThat(cluster.jobs().status(Long.parseLong(first)).getQuery().getSkippedBytes())

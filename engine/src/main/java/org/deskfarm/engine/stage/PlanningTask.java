@@ -45,14 +45,14 @@ final class PlanningTask {
 
   private PlanningTask() {}
 
-  static TaskOutput survey(Workload workload, TaskContext context) throws IOException {
+  static TaskOutput survey(Workload workload, TaskContext context, ExtentFiles files) throws IOException {
     MapTask map = workload.getTask().getMap();
     StageProgram stage = workload.getTask().getProgram().getStage();
-    List<Source> sources = Source.ofSplits(workload);
+    var stored = new StoredSources(workload, files, context);
     var blocks = new BlockChunks(workload);
     RowBlock row = RowBlock.of(BLOB);
-    for (int done = 0; done < sources.size(); done++) {
-      context.progress((double) done / sources.size());
+    for (int done = 0; done < map.getSplitsCount(); done++) {
+      context.progress((double) done / map.getSplitsCount());
       Split split = map.getSplits(done);
       int table = stage.getSql().getMaps(split.getFragment()).getSources(0).getTable();
       TextOptions options =
@@ -63,13 +63,13 @@ final class PlanningTask {
           SurveyedSplit.newBuilder()
               .setTable(table)
               .setNumber(map.getSplitNumbers(done))
-              .setSchema(FileSchema.judge(sources.get(done), options).found(split.getPath()))
+              .setSchema(FileSchema.judge(stored.source(split), options).found(split.getPath()))
               .build();
       row.clear();
       row.columns().getFirst().addBytes(found.toByteArray());
       blocks.add(0, row);
     }
-    return blocks.finish().setOutputRecords(sources.size()).build();
+    return blocks.finish().setOutputRecords(map.getSplitsCount()).build();
   }
 
   static TaskOutput plan(

@@ -38,7 +38,7 @@ public final class StageRunner {
       context.start();
       try (var files = new ExtentFiles()) {
         return step == SqlProgram.Step.SURVEY
-            ? PlanningTask.survey(workload, context)
+            ? PlanningTask.survey(workload, context, files)
             : PlanningTask.plan(workload, context, files, library());
       }
     }

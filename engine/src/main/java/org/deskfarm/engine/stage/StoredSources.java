@@ -1,5 +1,7 @@
 package org.deskfarm.engine.stage;
 
+import org.deskfarm.engine.input.scan.Source;
+import org.deskfarm.engine.input.bytes.FileBytes;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -46,6 +48,18 @@ final class StoredSources {
     if (task.hasMap()) {
       workload.getExtentsList().forEach(extent -> extents.put(ExtentFiles.idOf(extent), extent));
     }
+  }
+
+  /** Of a table's split. An empty file has no chunk, but its options may name its columns. */
+  Source source(Split split) {
+    if (split.getChunksCount() > 0) {
+      return Source.ofSplits(List.of(split), extents).getFirst();
+    }
+    NamedFile.Builder empty = NamedFile.newBuilder().setPath(split.getPath());
+    if (split.hasReading()) {
+      empty.getManifestBuilder().setReading(split.getReading());
+    }
+    return Source.ofStored(empty.build(), FileBytes.of(new byte[0]));
   }
 
   /** The map's splits, from one place up to another. */
