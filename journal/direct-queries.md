@@ -43,8 +43,8 @@ The ranges of each 64 neighbouring files are joined, so a query of one day in 5,
 | No request for the version, and reads logged in batches. Made together | 27 | 2.7 | 44 | 35 |
 
 **A wrong guess:** that one log record is cheap. The leader hardly noticed it, but each of nine seats and standbys spent 5 ms on each query, in messages, wake-ups and a sync.
-So only a user's first read of a table in each minute waits for its record. That loses no promise about keys, which the listing gave and logged before.
-Confirming the leader is a round to all of them too, so queries that come within 40 ms share one. That, and keeping DuckDB's last parse and its types' handles, were not timed by themselves.
+So at first only a user's first read of a table in each minute waited for its record, and the rest followed within a second. [That has changed](#every-read-on-record).
+Confirming the leader is a round to all of them too, so queries that came within 40 ms shared one. That, and keeping DuckDB's last parse and its types' handles, were not timed by themselves.
 
 **A mistake:** the first rule for "small" counted every column that a scan offers, and not those that are read. No TPC-H query at scale 1 was direct, not even the sixth.
 
@@ -68,9 +68,40 @@ Old and new ran in turn, three times each, on a quiet machine. Each cell has the
 The new rates are after 24 s of load, and the old after 16. In the first 8 s on the daily table, whose workers were cold, the median was 0.6 to 1.3 s, and one run refused 10 of 480.
 At 150 a second, four cores answered about 85, and the rest were refused. Those that were let in waited 2 s, and the slowest 6.
 
+## Every read on record
+
+A repeated read's entry was lost if the leader died within that second, and `admin reads` appended an empty record just to wait for the last batch.
+
+| Option | Against |
+|---|---|
+| One entry for each user, table and minute. Not built | An auditor could no longer count queries |
+| The client reports again to the next leader. Not built | A command has gone by then |
+| **One record for each round, which confirms the leader too** | Each round is now a sync, so rounds are 100 ms apart and not 40 |
+
+A query is judged twice: before the record, only to keep refused ones off it, and behind it for the answer.
+
+## The table that was stored as text
+
+The 200,000 rows cost 30 ms in the worker, and I had blamed the reader of text. But the put should have stored them by column.
+A column that rises in the codec's sample of 256 values, and falls once later, took 64 bits for each value. `i % 1000` took 356 kB where zstd took 2.5, so the whole table lost to text.
+Line numbers, and days within each customer, have that shape. The codec now chooses again on the whole run.
+A table is now also kept if it is up to half as large again as zstd's text, and whole numbers in text have a shorter path. The three were timed together.
+
+`a36e121e` and `843a6ca1` ran in turn, three times each, on four cores, while the cliffs' scripts had the machine's other cores. Each cell has the median run, and the worst in brackets.
+
+| At 60 a second | Before | After |
+|---|---|---|
+| 200,000 rows: median wait; refused of 480 | 1.7 s (2.0); 25 (51) | 0.14 s (0.64); 0 |
+| CPU ms for each: peers; workers | 16.7 (18.6); 42.1 (43.7) | 12.5 (14.9); 15.2 (17.3) |
+| One day of 2,000 files: median wait | 0.064 s (0.073) | 0.101 s (0.158) |
+| CPU ms for each: peers; workers | 12.1 (12.8); 10.1 (11.3) | 11.9 (13.6); 9.3 (10.6) |
+| Five a second beside the risk job: median; slowest 1% | 0.09 s (0.14); 0.24 (0.33) | 0.07 s (0.07); 0.16 (0.22) |
+
+So the record costs no CPU that these runs can show, and about 40 ms of waiting when queries come thick.
+
 ## What stands in the way
 
-- The aim was 25 ms on the cluster. The daily table takes 20, but the other 41. That file is stored as text, and three quarters of the worker's time is reading its 400,000 fields.
+- The aim was 25 ms on the cluster. The daily table takes 21, and the other 28, from 26 to 32. The peers' 12 have no one large part: messages, the log, the task's folders, and what twelve idle peers spend anyway.
 - The gateway's 16 to 20 ms are mostly DuckDB's planning, of which one gateway does one at a time.
 - A command starts with no description, so it lists every file. So does a client's first query after each change.
 - A query that reads over 2,000 files is a job, and still pays for each.

@@ -13,12 +13,36 @@ Three peers of one slot ran on four cores of a quiet machine, old and new in tur
 
 **Range joins.** DuckDB took each source for one row, and so compared every pair. Setting its thresholds to 0 was rejected, since a join with one row of limits would then sort the large side.
 With true counts it chooses by itself. Its merge join took 0.85 s for 200 bands and its IE join 0.59, in plain DuckDB on a busy machine, so the change-over was moved from 1,000 rows to 100.
-What is left is that sort: plain DuckDB took 0.46 s by `BETWEEN` and 0.03 by equality. Turning bands into cells of an equality join would avoid it, but wide bands that overlap multiply, and choosing the cells needs a stage, which costs as much as the whole query.
+What was left was that sort: plain DuckDB took 0.46 s by `BETWEEN` and 0.03 by equality. The second round, below, avoids it.
 
 **Ranges and lanes.** An `ASOF` join sorted all of a map's rows to look up a few dozen bounds. A tree of `CASE` would be quick too, but the cutter knows only a stage's size, not its values.
 So `range_in_source` reads the bounds from a broadcast, as the Bloom filter's function does.
 A window's lanes use it with the partition's hash before the order. Sort keys of the partition itself would have been wrong: 1 month equals 30 days, and their keys differ.
 After those runs, rows of partitions with no lanes were spared the sort key, by a Bloom filter of the busy ones. That has not been timed.
+
+## The second round
+
+`a36e121e` and `843a6ca1` ran in turn, three times each. Each script had four cores, and all ran at once. These are seconds, and each script's own ratio to its neighbour: the median, and the worst in brackets.
+
+| Query | Before | After | Ratio before | After | Change |
+|---|---|---|---|---|---|
+| 20,000 bands | 0.72 (0.81) | 0.17 (0.19) | 3.5 (5.8) | 1.4 (1.6) | Grids |
+| Stored in order | 6.0 (7.0) | 4.9 (5.9) | 2.1 (2.6) | 2.2 (2.4) | The search compares words, and vectors of 8 bytes are copied whole. The maps went from 5.3 task seconds to 3.7, but the neighbour gained too |
+| A window's busy key | 10.6 (11.4) | 6.5 (7.4) | 2.8 (2.8) | 1.9 (2.1) | The same, and a lane's number has 4 bytes. Made together |
+| 100,000 files of ten rows | 6.7 (7.3) | 6.1 (7.8) | 69 (70) | 78 (86) | Smaller buffers for each file. No gain shows |
+| Ten users; one slow disk; long tasks beside queries | | | 1.0 to 1.1 | 1.0 | None |
+
+**Grids.** I had thought that cells need a stage to choose their width, and that wide bands multiply. Neither holds if each band takes the power of two just above its own width.
+It then lies in two cells at most, and a value looks up one cell for each width that is in use. The join's own conditions still decide, so rounding can only add candidates.
+It is for inner joins with a small side of 32 bands or more. A left join would give an unmatched row once for each width, and still sorts.
+
+**The lane's width.** The profile had 16% in `memcmp` and its caller, which the even query lacked. Its sort key had 36 bytes, and the even one's 27, so I took DuckDB's quick sorts to end at 32. A query with one more key is over that either way.
+
+**A sort stays at about 2.2.** It must write the same text as the copy, and shuffle and sort besides. No function has over 7% of its profile.
+
+**Small files stay a cliff.** Each file has a key, a header and a verdict of its own. A worker spends about 0.2 ms on it, spread over opening its pack, telling its kind and reading its header.
+The peers spend 0.1 ms, mostly the leader in deriving keys for the listing and for the orders. Twice the single file's time would leave 6 µs of CPU for each.
+Only a pack that is one split could come near, and a pack's files may have different readers. That isn't built. The cure today is `CREATE TABLE ... AS`, or a `sync` into a table.
 
 **Long `IN` lists.** At 50,000 values the planner's 256 MB ran out, and it now has 2 GB. Each task then took 10 s to bind 100,000 casts, on a busy machine, so a list of over 500 now reaches it as one text.
 Planning such a list still took 20 s there, in DuckDB's JSON. Showing DuckDB a shortened list was rejected: it folds constants, and could decide a condition on the short list.

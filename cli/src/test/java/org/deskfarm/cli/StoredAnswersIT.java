@@ -149,11 +149,22 @@ final class StoredAnswersIT {
             "--partition-by=odd");
     String wrong = detach("sql", "SELECT m FROM '/raw'", "--after=" + job, "--output=/wrong");
     String none =
-        detach("stream", "--after=" + job, "--input=/raw", "--output=/nothing", "--output-columns=a,b", "--reducers=0", "--mapper=sed d");
+        detach(
+            "stream",
+            "--after=" + job,
+            "--input=/raw",
+            "--output=/nothing",
+            "--output-columns=a,b",
+            "--reducers=0",
+            "--mapper=sed d");
     twins.sql("CREATE TABLE '/book' CLUSTER BY i AS FROM '/numbers' WHERE i < 100");
     twins.sql("DELETE FROM '/book' WHERE i >= 10");
     String counts =
-        detach("sql", "SELECT count(a) AS n FROM '/nothing' UNION ALL SELECT sum(i) FROM '/book'", "--after=" + none, "--output=/counts");
+        detach(
+            "sql",
+            "SELECT count(a) AS n FROM '/nothing' UNION ALL SELECT sum(i) FROM '/book'",
+            "--after=" + none,
+            "--output=/counts");
     assertThat(detach(totals)).isEqualTo(first);
     int leader = farm.leader();
     farm.awaitQuorumWithout(Set.of(leader));

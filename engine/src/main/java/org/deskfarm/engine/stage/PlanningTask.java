@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.infer.FileSchema;
-import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.MapTask;
@@ -45,7 +44,8 @@ final class PlanningTask {
 
   private PlanningTask() {}
 
-  static TaskOutput survey(Workload workload, TaskContext context, ExtentFiles files) throws IOException {
+  static TaskOutput survey(Workload workload, TaskContext context, ExtentFiles files)
+      throws IOException {
     MapTask map = workload.getTask().getMap();
     StageProgram stage = workload.getTask().getProgram().getStage();
     var stored = new StoredSources(workload, files, context);

@@ -1,7 +1,5 @@
 package org.deskfarm.engine.stage;
 
-import org.deskfarm.engine.input.scan.Source;
-import org.deskfarm.engine.input.bytes.FileBytes;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -12,8 +10,10 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.input.bytes.FileBytes;
 import org.deskfarm.engine.input.feed.TableFeed;
 import org.deskfarm.engine.input.infer.Inference;
+import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.format.object.ChunkKeys;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.text.Cut;
