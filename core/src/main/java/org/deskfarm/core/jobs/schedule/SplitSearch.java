@@ -235,7 +235,7 @@ final class SplitSearch {
       int reach = index.reach(split);
       int pending = backlog.pending(split);
       long key = ((cohort << (JobZones.BITS + 1)) + reach) << Shuffle.MOST_BANDS | pending;
-      int slot = (int) (key * 0x9e3779b97f4a7c15L >>> -KIND_SLOT_BITS);
+      int slot = (int) ((key * 0x9e3779b97f4a7c15L) >>> -KIND_SLOT_BITS);
       Kind kind = recent[slot];
       if (kind == null || kind.key != key) {
         kind = kinds.computeIfAbsent(key, _ -> new Kind(key, cohort, reach, pending));
