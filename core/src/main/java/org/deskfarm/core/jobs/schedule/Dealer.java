@@ -120,11 +120,20 @@ final class Dealer {
 
   void stirAll() {
     List<WorkerState> workers = new ArrayList<>(context.workers());
-    workers.removeIf(worker -> !mayGetWork(worker));
+    workers.removeIf(worker -> hasMapsEnough(worker) || !mayGetWork(worker));
     passSoon();
     Collections.shuffle(workers, context.loop.random());
     workers.sort(warmFirst());
     workers.forEach(this::stir);
+  }
+
+  /** Its next report will do for such a peer, unless a task must go ahead of its lease. */
+  private boolean hasMapsEnough(WorkerState worker) {
+    if (runs.size() != 1) {
+      return false;
+    }
+    Planner only = runs.values().iterator().next().planner;
+    return only.leases.countOf(worker) > worker.slots() && !only.hasUrgentWork();
   }
 
   /** A new worker takes ten times as long over a small query as one that has run another. */

@@ -260,6 +260,10 @@ final class Planner {
             MOST_RERUNS_PER_SLOT, 1 + 2 * claims.reruns.size() / Math.max(1, context.slots()));
   }
 
+  boolean hasUrgentWork() {
+    return !claims.retries.isEmpty() || !claims.reruns.isEmpty() || purity.hasWork();
+  }
+
   /** Whether a map is waiting to start. */
   boolean wantsMap() {
     return !backlog.isEmpty() || claims.urgent().anyMatch(task -> !task.hasRange());
