@@ -160,6 +160,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [Rebuilds in a storm](rebuild-limit.md)
 - [A change of leader in the exodus](heirs.md)
 - [A small job beside a large one](small-jobs.md)
+- [The two ends of a job](job-ends.md)
 - [The night across three buildings](night-across-buildings.md)
 - [What a night waits for](night-tails.md)
 - [Sparing the floors' links](floors-links.md), which gained nothing

@@ -129,3 +129,21 @@ Decoding, encoding and TLS were on other threads already. They take two thirds a
 - At 10,000 the thread took 0.50 ms for each of 36,000 maps. A fifth of that is reviews that pass over every peer, ten times a second. Each waits for memory, so they need arrays, or to look only at what has changed.
 - Collections stop the leader for a further 15 to 30% of its thread's time. Its nursery is an ordinary peer's 64 MB, and no other was tried.
 - The leader parses its own records again, and seals the keepers' pieces, on the deciding thread: 3% together.
+
+## The Fleet's leader, profiled in its jobs alone
+
+The profile that gave repair 17% had the pauses between jobs in it. These 576 samples are of one calm job's maps and the 5 s before, at about 0.4 ms a map, with the thread a quarter full.
+
+| % of the thread | |
+|---|---|
+| Choosing maps | 8 |
+| Starting them and wording their orders | 10 |
+| The rest of dealing, mostly looks at peers that want nothing | 10 |
+| Reports, with their results | 14 |
+| The log: proposing and applying | 17 |
+| The scheduler's reviews and survey | 14 |
+| The store's sweeps and repair | 3 |
+| In no code of ours | 13 |
+
+No step is large enough to halve it, so **0.15 ms a map is missed** on those machines. Stand-ins on a quicker core took 0.19.
+A review no longer looks at a peer that has maps in hand, whose next report tops its lease up. In the Fleet's model the thread was then 41% busy for 43, and sent 8.0 MB for 8.6.

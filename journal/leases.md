@@ -83,5 +83,5 @@ Later, [one peer in sixteen was given both](leaders-compiler.md), and that switc
 
 ## Open
 
-- A successor should keep the depots and homes that the peers have. By arithmetic, a lease in so short a job is also well under 5 s for most of it.
+- In so short a job a lease was well under 5 s. [It now holds most of what is left](cold-successors.md).
 - Leases now last [beside a second job](cheaper-dealing.md#a-second-large-job), and short reduces are [queued](short-tails.md).

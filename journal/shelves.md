@@ -91,3 +91,12 @@ It gains where cores are short, and uses only what the trunk has to spare, so it
 ## What came next
 
 [Depots list their runs](depots-list-runs.md), so readers need no feed. [Holders that heal them](healing-shelves.md) were built, and taken out. Output parts of reduces still ask the leader where to go, since they must suit floors and habits.
+
+## A second home after a change of leader
+
+`ShelvesTest` once saw a range get a second home under a new leader. Its story fails on 5 seeds of 150, and we traced four. Neither cause is a fault of the succession:
+
+- The balancer moves a range from a home that seems twice as slow, 8 s after the change. A new leader knows that from one map, and the story's maps all take as long whatever their size.
+- The shuffle turns out larger than was thought, and the floor gets more depots.
+
+The test and its five seeds stay as they were. The seed that first failed was not played again at its own commit.

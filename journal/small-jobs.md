@@ -65,9 +65,24 @@ On that bed the command costs 1.3 CPU seconds of its own, and a traced one took 
 
 **A wrong guess:** that a job falls off a cliff after 5 s, when it stops counting as small. With slower cores, or a slower leader too, the model's worst was 6.2 s.
 
+## With every task logged on the Fleet
+
+Ten small jobs took 4.7 to 6.3 s at the client, and 2.0 alone. The large job took 23.9 s, where it took 20 to 22 alone. About a second of each is [the client's own](job-ends.md).
+
+**A wrong guess:** that they made too many trips to the leader. The first task left within 0.15 s, and the commit took 0.1 to 0.4.
+The rest was the slowest of 24 maps, and then of 12 reduces. A map computes for 30 ms alone. Beside the large job most took 0.6 s with their stores, and one or two in each job took 2 s: a slow store, a starved worker, or a wait behind a reduce. Backups came too late, or not for a store.
+
+| Option | Outcome |
+|---|---|
+| **Clone each task from its start** | Built, where the large job's maps are short. Beside long ones each clone would kill a task. CLONES |
+| Share a slot, as [a query does](pre-emption.md#guests) | Not built. A worker's heap is for its slots' tasks alone, and a second worker takes a second to start |
+| No longer keep small jobs off depots | Done. Depots now grow with the shuffle, so among 300 desktops the rule never held. In the Fleet's model the worst was 3.1 s without it and 3.4 with it |
+| No longer wait 400 ms for a holder | Not taken: on 300 modelled desktops with 600 GB the worst went from 5.0 s to 7.7 |
+
+The model's figures are of one seed, with six to eight small jobs. Its tasks vary far less than real ones, so clones gained little there: 3.4 s for 3.3 on the Fleet, and 5.0 for 6.1 on the desktops.
+
 ## Open
 
-- The next Fleet run should keep the small jobs' task times. Its depots share their machines' cores with the other peers, so avoiding them gained little.
 - The 4.2 s came during the large job's 400 reduces, which don't make 1,000 slots count as full.
 - At 10,000 PCs a review comes once a second, and taking a slot back needs two.
 - Not built: a lane of its own for a small job's bytes, on disks and the trunk. That would also help where a chunk's only holder on a floor is a depot.
