@@ -74,7 +74,7 @@ The rest was the slowest of 24 maps, and then of 12 reduces. A map computes for 
 
 | Option | Outcome |
 |---|---|
-| **Clone each task from its start** | Built, where the large job's maps are short. Beside long ones each clone would kill a task. CLONES |
+| **Clone each task from its start** | Built, where the large job's maps are short. Beside long ones each clone would kill a task. |
 | Share a slot, as [a query does](pre-emption.md#guests) | Not built. A worker's heap is for its slots' tasks alone, and a second worker takes a second to start |
 | No longer keep small jobs off depots | Done. Depots now grow with the shuffle, so among 300 desktops the rule never held. In the Fleet's model the worst was 3.1 s without it and 3.4 with it |
 | No longer wait 400 ms for a holder | Not taken: on 300 modelled desktops with 600 GB the worst went from 5.0 s to 7.7 |
