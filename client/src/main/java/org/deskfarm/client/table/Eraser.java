@@ -130,6 +130,7 @@ public final class Eraser {
   /** It goes on until each has had every erasure that any has. */
   private void catchUp(Listener listener) throws IOException, InterruptedException {
     Set<String> passedOver = new HashSet<>();
+    Set<List<String>> missed = new HashSet<>();
     while (true) {
       ErasureReport report = names.erasures(path);
       List<KeptVersion> kept = own(report).getLineage().getKeptList();
@@ -158,7 +159,7 @@ public final class Eraser {
         passedOver.add(target.equals(versions.getFirst().getPath()) ? source : target);
       } catch (Refused refused) {
         // A snapshot may be removed at any time.
-        if (refused.reason() != Refusal.Reason.NOT_FOUND) {
+        if (refused.reason() != Refusal.Reason.NOT_FOUND || !missed.add(List.of(target, source))) {
           throw refused;
         }
       }

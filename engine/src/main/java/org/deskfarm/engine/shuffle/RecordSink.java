@@ -196,7 +196,8 @@ public final class RecordSink {
   private void advance() {
     try {
       settle();
-      if (foldTable != null && folding()) {
+      // A small batch folds cheaply, and a pause would outlast the layer of a table that caused it.
+      if (foldTable != null && folding() && limits.foldingBytes > limits.batchBytes) {
         foldTable.judge((double) usedBytes() / limits.foldingBytes);
       }
       if (usedBytes() >= limitBytes()) {
