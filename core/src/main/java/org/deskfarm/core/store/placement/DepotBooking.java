@@ -253,6 +253,11 @@ public final class DepotBooking {
     all.closed(this);
   }
 
+  boolean takesAsOneSwitch(String floorName) {
+    Floor floor = floors.get(floorName);
+    return floor != null && floor.asOneSwitch;
+  }
+
   /** Some may have left. */
   List<PeerRecord> on(String floorName) {
     Floor floor = floors.get(floorName);

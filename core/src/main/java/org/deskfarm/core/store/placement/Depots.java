@@ -71,6 +71,11 @@ public final class Depots {
     return most;
   }
 
+  /** Whether so few of its PCs are off its largest switch that they would take every run. */
+  public boolean countsAsOneSwitch(String floor) {
+    return bookings.stream().anyMatch(booking -> booking.takesAsOneSwitch(floor));
+  }
+
   /** A few of the floor's depots, so that a run which is copied again is sure to find one. */
   public List<Member> some(String floor) {
     List<PeerRecord> most = on(floor);

@@ -32,6 +32,8 @@ final class DepotTurns {
       Predicate<Member> ready,
       Predicate<Member> eligible) {
     List<PeerRecord> all = depots.on(present.getFirst().floor());
+    List<Member> avoided =
+        depots.countsAsOneSwitch(present.getFirst().floor()) ? List.of() : present;
     Member later = null;
     for (int i = 0; i < all.size(); i++) {
       turn = (turn + 1) % all.size();
@@ -40,7 +42,7 @@ final class DepotTurns {
         continue;
       }
       boolean now = ready.test(depot);
-      if ((now || later == null) && isApart(depot.peer, holders, present) && eligible.test(depot)) {
+      if ((now || later == null) && isApart(depot.peer, holders, avoided) && eligible.test(depot)) {
         if (now) {
           return depot;
         }
@@ -61,6 +63,6 @@ final class DepotTurns {
         return true;
       }
     }
-    return false;
+    return present.isEmpty();
   }
 }
