@@ -165,6 +165,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [What a night waits for](night-tails.md)
 - [Sparing the floors' links](floors-links.md), which gained nothing
 - [Playing a company's night](quick-nights.md), and [the whole company's](whole-company.md)
+- [The company's night with its leader charged](company-night.md), and the office's uplinks
 - [The nights played again](nights-again.md), where some had become slower
 - [What starts cost in a storm](starts-in-a-storm.md)
 - [Real peers behind capped and delayed links](three-sites-bed.md)

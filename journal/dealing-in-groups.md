@@ -1,6 +1,6 @@
 # Dealing chunks in groups
 
-**This is a design. None of it is built.**
+**This is a design. None of it is built,** since [a later profile](company-night.md#why-chunks-are-still-not-dealt-in-groups) showed that it would save only a quarter of the leader.
 
 ## The problem
 

@@ -109,3 +109,14 @@ The aim is 25%, and **figures in bold miss it**. It can't foresee an exodus, so 
 
 In `bench/forecast`, on ten local peers of a very busy machine, a repeated job's forecast was mostly within 25%. It can't foresee departures, so in a storm it was up to 62% too hopeful.
 On one overloaded core it was up to 271% too gloomy.
+
+## At full size
+
+The forecast goes by bytes and measured rates, and no longer swings fourfold. But in a first run it is too hopeful throughout. These are simulated.
+
+| Seconds left: forecast, and true | After a quarter | Half | Three quarters |
+|---|---|---|---|
+| 4,000 PCs and 60 TB | 168, 261 | 106, 171 | 47, 81 |
+| A quarter of that | 160, 229 | 114, 169 | 111, 79 |
+
+About 35 s of each error is the reduces and the commit, which a first run can only guess, and the model's runs count no records. A nightly job takes that time from its last run, which the model doesn't give it. Nothing was changed.

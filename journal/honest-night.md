@@ -85,3 +85,16 @@ Once writers chose their own depots, a test's night took 76 s in place of 50. It
 ## A wrong guess
 
 That a change of leader needed only the seats. The homes shared one list of the feed's editions, and each leader numbers its own. The first night with a change stood still for good.
+
+## Load, predicted beforehand
+
+The prediction was made an hour before the run, with the prices of the earlier bed, on a draft of 0.6.0.
+
+| | Predicted, s | Real, s | Error |
+|---|---|---|---|
+| Calm | 61.6 | 73.7, 70.7 | -15% |
+| Cold | 62.7 | 78.9 | -21% |
+| 30% crash | 90.3 | 100.8 | -10% |
+
+The model has no queue of syncs, and needs none: its disks never lose time by serving many writers, which is what that queue gives real ones. Without it the real job took 84 s.
+It misses that the real cores were nearly as full as the disks, with 29% in the kernel and 13% taken by the host.

@@ -61,3 +61,18 @@ In the coarse office model, 80 nights with kept state took a median of 129 s, an
 | [Desks](../docs/desks.md#results) | 384 GB on 64 machines, in the Evening | 8.7 times as fast as a full run; the first run takes 1.17 of one | 3; 1.3 |
 | `deskfarm sim --full-size --incremental` | 4,000 PCs and 60 TB, one seed, in release 0.3.0 | 125 s, **4.3 times** as fast as a full run; the first run takes 1.26 of one | 5; 1.3 |
 | `deskfarm sim --incremental` | The office model, stopped after 80 nights | A median of 129 s, and 246 at worst; 567 without it | |
+
+## A company's next night
+
+Single simulated nights of a twentieth of the campus, woken ahead. Its roofline is 59 s, and the target 180.
+
+| Each row has those above it | 90% of the PCs had finished | Commit |
+|---|---|---|
+| Before | 245 s | 281 s |
+| Runs with no holder present are rebuilt in the 110 s before the job is due | 195 s | 217 s |
+| A range goes to a holder that has room for its output | 154 s | **171 s** |
+
+- Rebuilding read 1.35 TB in the job, where the base and the output's copies are 1.0 together. Two of the three buildings are still in use at 18:00, so waking doesn't bring those holders.
+  **The work is moved, not saved.** Copying each run beforehand would be 32 times cheaper, but the store knows a PC's habits only by the hour, and the second building looks present. A job that isn't punctual gains nothing.
+- The third building's twenty desktops are full, and hold much of the base. They got 15% of the ranges, and each output then took 50 s to leave the building. Its link was the limit of the whole night.
+- The whole company's next night was not played.

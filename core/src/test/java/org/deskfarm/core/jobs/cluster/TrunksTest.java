@@ -84,6 +84,25 @@ class TrunksTest {
   }
 
   @Test
+  void aFewOfThemGetTheLinkThatTheOthersLeaveUnused() {
+    expectTenSendersIntoASlowSite();
+    long allowed = 0;
+    for (int second = 0; second < 30; second++) {
+      allowed = allowed("/a/1").getOrDefault("/c/", 0L);
+      var use = TrunkUse.newBuilder().setPlace("/c/").setSentBytes(allowed).setHeldMillis(900);
+      report(pc("/a/1", 0), use);
+      report(pc("/a/1", 1), use);
+      now += Trunk.WINDOW_MILLIS;
+      for (int pc = 0; pc < 10; pc++) {
+        var _ = trunks.expect(pc("/a/1", pc), "/c/");
+      }
+      trunks.tick();
+    }
+
+    assertThat(2 * allowed).isBetween(SLOW * 8 / 10, SLOW);
+  }
+
+  @Test
   void whatWasSentTooSoonIsMadeUpFor() {
     expectTenSendersIntoASlowSite();
     for (int pc = 0; pc < 10; pc++) {
