@@ -39,6 +39,7 @@ public final class JobZones {
   private final List<String> numbered = new ArrayList<>();
   private final Object2IntMap<String> bits = new Object2IntOpenHashMap<>();
   private final Map<String, Double> rates = new HashMap<>();
+  private final Map<String, Double> rebuildRates = new HashMap<>();
   private Map<String, List<WorkerState>> working = Map.of();
   private Map<String, List<WorkerState>> byFloor = Map.of();
   private String largest = "";
@@ -95,6 +96,24 @@ public final class JobZones {
                 .orElseGet(context.trunk::bytesPerSecond));
   }
 
+  /**
+   * How many stored bytes the zone's floors' links let it rebuild in a second. Each other floor
+   * sends a sum as long as the chunk.
+   */
+  public double rebuiltBytesPerSecond(String zone) {
+    return rebuildRates.computeIfAbsent(
+        zone,
+        _ -> {
+          List<String> floors =
+              byFloor.keySet().stream().filter(floor -> of(floor).equals(zone)).toList();
+          return floors.size() < 2
+              ? Double.POSITIVE_INFINITY
+              : context.trunk.bytesPerSecond(floors.getFirst(), floors.getLast())
+                  * floors.size()
+                  / (floors.size() - 1);
+        });
+  }
+
   public List<String> slowerThan(String zone) {
     return working.keySet().stream()
         .filter(other -> bytesPerSecond(other) < bytesPerSecond(zone))
@@ -123,6 +142,7 @@ public final class JobZones {
   /** {@code fit} are the peers that the job may use. Returns them by zone. */
   Map<String, List<WorkerState>> review(Collection<WorkerState> fit) {
     rates.clear();
+    rebuildRates.clear();
     working = group(fit, this::of);
     byFloor = areSites ? group(fit, floor -> floor) : Map.of();
     largest = working.isEmpty() ? largest : largestFirst().getFirst();

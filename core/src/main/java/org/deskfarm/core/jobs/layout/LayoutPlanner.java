@@ -141,11 +141,12 @@ public final class LayoutPlanner {
       double gain = arriving.getOrDefault(zone.name(), 0.0) * seconds;
       if (gap > 0 && arriving.getOrDefault(zone.name(), 0.0) > LEAST_ARRIVING) {
         double meanGain = gain < gap ? gain / 2 : gap - gap * gap / gain / 2;
+        // What the zone lacks can be sent last, so its link need only bring what it lacks then.
         expected =
             expected.grown(
                 zone,
                 1 + meanGain / partOf.applyAsDouble(zone),
-                reachWith(zone, meanGain / (1 - partOf.applyAsDouble(zone))));
+                reachWith(zone, Math.min(gain, gap) / (1 - partOf.applyAsDouble(zone))));
       }
     }
     return expected;

@@ -51,6 +51,12 @@ final class MapPlanner {
   private static final int NEIGHBOURS_COMPARED = 2;
   private static final int NEIGHBOURS_TRIED = 3;
 
+  /** Of what a site's link brings, the least that rebuilding must be able to add. */
+  private static final double LEAST_REBUILT_PART = 0.33;
+
+  /** What a byte of input usually takes on disk. */
+  private static final double STORED_SHARE = 0.25;
+
   private static final int MOST_REBUILD_TRIES = 100;
   private static final long SMALL_INPUT_BYTES = 16_000_000;
   private static final long SMALL_SPLIT_BYTES = 8_000_000;
@@ -341,11 +347,22 @@ final class MapPlanner {
 
   private boolean worthRebuilding(
       String zone, Backlog backlog, double mapBytes, double mapSeconds) {
+    if (!rebuildingAddsMuch(zone)) {
+      return false;
+    }
     double importing = importSeconds(zone, backlog);
     return crossings.slowerThanRebuilding(importing, mapSeconds)
         && (mapBytes / REBUILD_COST >= (double) sizer.leastBytes(backlog)
             || importing
                 > Crossings.longestWaitForLink(secondsLeft(backlog, bands.on(zones.bit(zone)))));
+  }
+
+  /** Rebuilds fill the links of a site's floors, by which the other sites' output comes too. */
+  private boolean rebuildingAddsMuch(String zone) {
+    double emitted = sizer.expansion() * job.shuffle.share(bands.on(zones.bit(zone)));
+    double rebuilt = zones.rebuiltBytesPerSecond(zone) / STORED_SHARE;
+    return Double.isInfinite(rebuilt)
+        || rebuilt * emitted >= LEAST_REBUILT_PART * zones.bytesPerSecond(zone);
   }
 
   /** How long the trunk needs for the pending output that must leave this zone. */

@@ -18,6 +18,10 @@ final class VainLooks {
   /** Up to this many are looked through as often as anyone asks. */
   private static final int FREE_SPLITS = 100_000;
 
+  /** Near a large job's end each look is short, but nearly every peer asks for one. */
+  private static final int SLOTS_PER_MILLI = 3;
+
+  private boolean wasLarge;
   private final Map<String, Long> restsUntil = new HashMap<>();
 
   @Nullable TaskName unlessResting(
@@ -30,9 +34,13 @@ final class VainLooks {
       return null;
     }
     TaskName map = look.get();
-    if (map == null && pendingSplits > FREE_SPLITS) {
-      restsUntil.put(
-          worker.name(), now + (long) MILLIS_PER_SPLIT * pendingSplits / Math.max(1, slots));
+    wasLarge |= pendingSplits > FREE_SPLITS;
+    if (map == null && wasLarge) {
+      long forSplits =
+          pendingSplits > FREE_SPLITS
+              ? (long) MILLIS_PER_SPLIT * pendingSplits / Math.max(1, slots)
+              : 0;
+      restsUntil.put(worker.name(), now + Math.max(forSplits, slots / SLOTS_PER_MILLI));
     }
     return map;
   }

@@ -161,14 +161,21 @@ public final class Placer {
     return best != null ? best : best(members.everyReconciled(), fits, rank, load);
   }
 
-  /** The best of these peers alone. */
-  public @Nullable Member chooseAmong(
+  /**
+   * The same, but a nominee whose rank is below {@code ample} is taken without a look at others.
+   * Among many floors, those are nine tenths of the work.
+   */
+  public @Nullable Member chooseNear(
       long size,
-      List<Member> candidates,
+      List<Member> nominees,
       Predicate<Member> eligible,
       ToLongFunction<Member> rank,
+      long ample,
       Member.Load load) {
-    return best(candidates, fits(size, eligible), rank, load);
+    Member near = best(nominees, fits(size, eligible), rank, load);
+    return near != null && rank.applyAsLong(near) < ample && !near.doubtful(loop.now())
+        ? near
+        : choose(size, nominees, eligible, rank, load);
   }
 
   /** How many peers it has looked at so far, for want of one that fits in a sample. */
@@ -243,7 +250,12 @@ public final class Placer {
         nominees =
             Stream.concat(nominees.stream(), depots.some(request.getFloor()).stream()).toList();
       }
-      Member target = choose(request.getSize(), nominees, eligible, rank, load);
+      boolean onOneFloor = request.hasFloor() && load == Member.Load.CHUNKS;
+      Member target =
+          onOneFloor
+              ? chooseNear(
+                  request.getSize(), nominees, eligible, rank, Spread.rank(0, 1, 0, 0, 0), load)
+              : choose(request.getSize(), nominees, eligible, rank, load);
       if (target == null) {
         int lacking = COPIES - holders.size() - targets.size();
         Refused refusal = refusal(request, avoid, lacking);

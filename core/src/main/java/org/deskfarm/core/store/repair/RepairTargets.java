@@ -126,12 +126,8 @@ final class RepairTargets {
                   sources.distance(member.peer),
                   (sources.onSwitch(member.peer) > 0) == beside ? 0 : 1,
                   ready.test(member) ? 0 : 1);
-      long size = table.size(id);
-      // No peer of another floor or switch could do better than these two ranks.
-      Member near = placer.chooseAmong(size, nominees, free, rank, Member.Load.MAP_OUTPUT);
-      return near != null && rank.applyAsLong(near) <= Spread.rank(0, 0, 0, 1)
-          ? near
-          : placer.choose(size, nominees, free, rank, Member.Load.MAP_OUTPUT);
+      return placer.chooseNear(
+          table.size(id), nominees, free, rank, Spread.rank(0, 0, 1, 0), Member.Load.MAP_OUTPUT);
     }
     // A job can't wait for absent holders, so those that are present count for more.
     int live = mapOutput ? COPIES : 0;
