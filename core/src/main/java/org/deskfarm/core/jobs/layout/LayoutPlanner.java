@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -111,18 +112,24 @@ public final class LayoutPlanner {
 
   /** By zone, the part of its PCs that is present. */
   private Map<String, Double> presence() {
+    return presence(_ -> true);
+  }
+
+  private Map<String, Double> presence(Predicate<PeerInfo> counted) {
     Map<String, Long> away =
         context.store.awayPeers().stream()
+            .filter(counted)
             .collect(
                 Collectors.groupingBy(
                     peer -> index.zones.of(peer.getContact().getFloor()), Collectors.counting()));
     Map<String, Double> parts = new HashMap<>();
     byZone()
         .forEach(
-            (zone, workers) ->
-                parts.put(
-                    zone,
-                    workers.size() / (double) (workers.size() + away.getOrDefault(zone, 0L))));
+            (zone, workers) -> {
+              long here =
+                  workers.stream().filter(each -> counted.test(each.session.info())).count();
+              parts.put(zone, here / Math.max(1.0, here + away.getOrDefault(zone, 0L)));
+            });
     return parts;
   }
 
@@ -134,6 +141,8 @@ public final class LayoutPlanner {
     Map<String, Double> present = presence();
     ToDoubleFunction<BandShares.Zone> partOf = zone -> requireNonNull(present.get(zone.name()));
     BandShares.Zone fullest = Collections.max(model.zones(), Comparator.comparingDouble(partOf));
+    // Laptops go home with their owners, so far more of the holders come than of all PCs.
+    Map<String, Double> storing = presence(peer -> !peer.getStoresNothing());
     double seconds = model.seconds(model.best());
     BandShares expected = model;
     for (BandShares.Zone zone : model.zones()) {
@@ -141,12 +150,13 @@ public final class LayoutPlanner {
       double gain = arriving.getOrDefault(zone.name(), 0.0) * seconds;
       if (gap > 0 && arriving.getOrDefault(zone.name(), 0.0) > LEAST_ARRIVING) {
         double meanGain = gain < gap ? gain / 2 : gap - gap * gap / gain / 2;
+        double holders = requireNonNull(storing.get(zone.name()));
+        double holdersGap = requireNonNull(storing.get(fullest.name())) - holders;
+        double coming = holdersGap <= 0 ? 0 : Math.min(1, gain / gap) * holdersGap / (1 - holders);
         // What the zone lacks can be sent last, so its link need only bring what it lacks then.
         expected =
             expected.grown(
-                zone,
-                1 + meanGain / partOf.applyAsDouble(zone),
-                reachWith(zone, Math.min(gain, gap) / (1 - partOf.applyAsDouble(zone))));
+                zone, 1 + meanGain / partOf.applyAsDouble(zone), reachWith(zone, coming));
       }
     }
     return expected;
