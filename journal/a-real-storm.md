@@ -35,7 +35,7 @@ This storm took 84.6 s. 850 maps ran again, and repair copied 88 GB. The exodus 
 | Renewed copies go to the depots in turn | Ranking a sample of the office for each was a fifth of the modelled leader's time |
 | A run whose input has no holder gets a fourth copy, and is urgent at two | Only one run in 15 is such, and losing it costs ten times as much |
 | A new leader renews at once what the log shows to be short, and takes no run for lost whose holder has greeted it | |
-| A rebuild is a sum, which turns to a spare block without asking the leader | [Below](#on-real-peers-again) |
+| A rebuild is a sum, which turns to a spare block without asking the leader | It spreads the reader's work. **It lost, and was taken out** |
 | Reruns leave a quarter of the rebuilds to first maps, and there is one rebuild for five slots at least | Every range waits for a first map, and only those that moved for a rerun |
 | Only the last 24 reruns have backups. A rerun's order names its input's holders | |
 | While peers are falling asleep, a beat that is 0.75 s late is suspect, unless live beats are as late | It was 2 s |
@@ -57,9 +57,43 @@ A bed's leader now has half of a core, and a successor begins five times slower 
 **So the model shows no gain, and perhaps a loss.** Any change moves a storm by 4 s. Its rebuilds have no thread to pass through, its readers never wait for a sleeper, and its stores never queue. The changes rest on the real trace.
 It does show where the floor is. At its prices a storm of 45 s costs about 7,200 CPU s, where the calm job costs 3,000: 1,300 for restarts, 1,150 for renewal, 650 for cold workers, 650 for reruns and rebuilds, and 400 for gathering again. That is 42 s of these machines.
 
-**Tried and dropped:** six reruns queued on each slot. With a slow leader the model had 500 due and 100 running, but six storms took 44.6 s against 43.7, and the real trace had no such queue.
+Six reruns queued on each slot gained nothing there either: six storms under a slow leader took 44.6 s against 43.7. The first real trace had no such queue, but the second had.
 
 **A hole that this uncovered.** Under leaders that each last 1.5 s, one seed in twelve never ran a lost map again, and two in five did once other changes had shifted the timing. Each leader listed the same sleepers, and fell before a reader had given up on them.
 Their absence is now logged as soon as a run has been out of reach for 0.3 s. All of 16 seeds pass.
 
 ## On real peers again
+
+The second run had all of those changes but the last, and others' changes to leases, successors and workers. Its machines were others, with a calm job of 20.4 s. Each figure is one run, so none can be laid to one change.
+
+| | First run | Second |
+|---|---|---|
+| Storm 2: seconds; maps run again; repair, GB | 84.6; 850; 88 | 79.5; 1,106; 83 |
+| Its leaders fell at | 38 and 48 s | 17 and 28 s, the first in the exodus |
+| 99% was mapped at | 26 s | 17 s |
+| A copy's wait at its depot from 15 to 25 s, median | 0.5 s | 3 ms |
+| A rebuild that ended with its chunk, medians of each 5 s | **Raced: 3 to 6 s** | **Summed: 4 to 17 s** |
+| Suspects that answered again | 17 of 193 | 34 of 209 |
+| 30% crash: seconds; maps run again | 34.9; 44 | 29.6; 175 |
+| Storm 1 | Not run | 69.0; 135; 78 |
+
+**The storm was not cured.** Fewer third copies bought an earlier end of the maps, and more reruns. What it waited for next:
+
+| Seen | Change |
+|---|---|
+| Sums held every turn at rebuilding from 25 s to 55. They took 7 s even after the 30% crash had ended | **A wrong guess:** that the reader's one thread was the limit. Races are back, and the sums are in f298e837 |
+| A successor ticked one to three times a second for 20 s. 400 reruns were due with 100 under way, and 2,000 last copies queued | Up to four reruns for each warm slot, and four times as many last copies in a tick |
+| It ordered almost no third copies, though depots took a copy in 0.2 s | Their 8 MB is for each 125 ms that the last tick took |
+| Cold workers took up to 16 s over their first rerun, with others queued behind | A rerun waits 4 s for a warm peer |
+
+**A mistake:** depots in turn always kept off a run's switch. On a floor with two PCs off its one large switch, those two then took every copy, and `NightTest` took 3.1 rooflines, against 2.1 once that was mended. Ranking a sample had hidden the fault by seldom meeting them.
+Switching four other changes off showed nothing, and the queue of last copies in the trace showed it at once. Renewal now follows the writers' rule.
+
+**A false alarm in a small office.** Calm jobs on 40 peers repaired up to 4 GB. By reading, one PC that missed its beats counted as fast churn. It now does so only once its session has ended.
+
+## What stands in the way
+
+1. **A rebuild takes 4 to 10 s, by either method and with nobody leaving,** where its bytes need 2. That is not traced. Its 32 sources are mostly idle peers with cold code and no connection, so time each step there first.
+2. **A leader that falls in a storm** costs 10 to 20 s, as its successor's code is cold and its machine full.
+3. **Reduces take 20 to 25 s, against 6.** A third of the slots are cold or unstaffed, and each home that leaves begins again.
+4. **The cores.** By the model's prices a storm is over twice a calm job's work, so the target of 1.4 times calm needs cheaper restarts and copies as well as less waiting.
