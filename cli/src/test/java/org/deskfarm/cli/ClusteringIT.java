@@ -24,11 +24,9 @@ final class ClusteringIT extends WithTwins {
   @Test
   void aLookUpReadsOnlyTheChunksThatHaveItsKey() throws Exception {
     String rows =
-        "SELECT i AS id, CASE WHEN i %% 3 = 0 THEN 'busy' ELSE 'p' || i %% 5000 END AS policy,"
-            + " repeat('x', 990) || chr(10) || i AS note FROM range(%d, %d) t(i)";
-    both(
-        "CREATE TABLE '/wide' %s AS " + rows.formatted(0, 60_000).replace("%", "%%"),
-        "CLUSTER BY policy");
+        "SELECT i AS id, CASE WHEN i % 3 = 0 THEN 'busy' ELSE 'p' || i % 5000 END AS policy,"
+            + " repeat('x', 990) || chr(10) || i AS note FROM range(60000) t(i)";
+    both("CREATE TABLE '/wide' %s AS " + rows.replace("%", "%%"), "CLUSTER BY policy");
     for (int night = 0; night < 4; night++) {
       twins.change(
           "UPDATE '/wide' SET id = -id WHERE policy LIKE 'p%%%d7'".formatted(night), List.of());

@@ -91,6 +91,8 @@ public final class Eraser {
   }
 
   /**
+   * Erases a request's keys, and finishes earlier erasures.
+   *
    * @param request the path of the keys, or null only to finish earlier erasures
    * @param keepIn snapshots that this and later erasures are to pass over
    * @param release those that they are no longer to

@@ -20,6 +20,7 @@ import org.deskfarm.format.wire.FileSummary;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.TableChange;
 import org.deskfarm.format.wire.TableFile;
+import org.deskfarm.format.wire.TablePart;
 import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
@@ -162,8 +163,7 @@ final class ChangeSink implements BlockSink {
   private void endPart() throws IOException {
     if (part != null) {
       TaskOutput.Builder written = part.finish();
-      TableFile.Builder kind = written.getWrittenBuilder(0).getTableBuilder();
-      kind.setPart(kind.getPart());
+      written.getWrittenBuilder(0).getTableBuilder().mergePart(TablePart.getDefaultInstance());
       output
           .addAllChunks(written.getChunksList())
           .addAllWritten(written.getWrittenList())
