@@ -91,9 +91,35 @@ Switching four other changes off showed nothing, and the queue of last copies in
 
 **A false alarm in a small office.** Calm jobs on 40 peers repaired up to 4 GB. By reading, one PC that missed its beats counted as fast churn. It now does so only once its session has ended.
 
+## A third run: no gain
+
+It had all but the third copies for each tick, on the second run's machines. **Storm 2 took 85.8 s,** with 960 maps run again, 81 GB of repair, and one change of leader, at 36 s. So the three builds took 84.6, 79.5 and 85.8, and no gain has been shown.
+
+| Seconds | What the job waited for |
+|---|---|
+| 15 to 34 | The last tenth of the maps, beside 680 reruns. The first leader ticked only two to four times a second, where the first run's ticked six to eight; we don't know whether that was its machine or these changes |
+| 34 to 49 | The change of leader, and the last three maps |
+| 49 to 70 | Lost runs. **6,000 runs stayed at two copies from 24 s to 60,** so about ten were lost in each second, and every range that had moved waited for one. Races took 2 to 8 s |
+| 70 to 79 | The last reduces |
+| 79 to 85 | A lost part, and its reduce again |
+
+**Rationing third copies may be a loss.** It ended the waits at the depots, but more maps ran again in all three real runs that can be compared, as the model had said. The first run's 2 to 3 GB/s of third copies had cleared their queue by 36 s.
+Parts share that queue, and reduces ran again in the storms that had the ration, and not in the first. Today's ration grows with the leader's tick, up to six copies for each depot where there were eleven, and has not met a real storm.
+
 ## What stands in the way
 
-1. **A rebuild takes 4 to 10 s, by either method and with nobody leaving,** where its bytes need 2. That is not traced. Its 32 sources are mostly idle peers with cold code and no connection, so time each step there first.
-2. **A leader that falls in a storm** costs 10 to 20 s, as its successor's code is cold and its machine full.
-3. **Reduces take 20 to 25 s, against 6.** A third of the slots are cold or unstaffed, and each home that leaves begins again.
+1. **All renewal passes through a leader that is slow just when it is needed.** A copy takes 0.2 s, and its order, report and record a second or more. A successor needs 20 to 30 s to reach five ticks a second.
+2. **A rebuild takes 3 to 8 s,** where its bytes need 2. Nearly all long waits in sums were of sources for their reader, so the slowest of 32 busy machines set the pace. Races were not traced.
+3. **Reduces take 20 to 30 s, against 6.** A range that has moved needs every run, and some are always being made again.
 4. **The cores.** By the model's prices a storm is over twice a calm job's work, so the target of 1.4 times calm needs cheaper restarts and copies as well as less waiting.
+
+## What to try next
+
+None of this has been built.
+
+| Design | Why |
+|---|---|
+| **Renew a depot, and not a run.** The leader orders the new depot of a pair to fetch all of the job's runs from its partner, and logs them in a few batches | One order for 180 runs, and a connection that is open. It outlasts the leader, and needs no pings between holders, which stalled the last design. A hundred peers' departures then cost the leader hundreds of orders, and not 30,000 |
+| Parts get a queue of their own, ahead of runs | A small change, and a lost part cost 6 s |
+| Once the maps are done, give each open range a second home, which copies from the first | 67 MB from one peer needs no run and no listing, so a home's departure no longer waits for reruns. Runs could then be renewed less as ranges end. A third to a half of the cores are idle by then |
+| Judge a design by several real storms, with the leader's falls at fixed times | When it fell made more difference than any change here |

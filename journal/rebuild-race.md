@@ -33,7 +33,7 @@ The Fleet in the full-size model, through 18 storms of `bench/harness/storm.py` 
 **None of these is a gain that the model can show,** since a storm's time varies by 3 s with any change. A flow model had promised 13%.
 Storms with no rebuild take as long as the others, so rebuilds are not what makes a modelled storm twice as long as a calm job. In one trace the cores were full of renewals, 642 maps ran again, and half of the slots were unstaffed for the reduces.
 
-The first two are kept all the same, for what the model lacks: its sources are all equally quick, it has no false alarms, and its leader answers sooner than a real one in a storm. [On real peers](a-real-storm.md#on-real-peers-again) a race took 3 to 6 s, and a sum with spares 4 to 17.
+The first two are kept all the same, for what the model lacks: its sources are all equally quick, it has no false alarms, and its leader answers sooner than a real one in a storm. [On real peers](a-real-storm.md#on-real-peers-again) a race took 2 to 8 s, and a sum with spares 4 to 17, in different storms.
 A test of real streams shows only that a hung source is not waited for. The last was dropped, as it ran 3% more maps again.
 
 ## One rate of departures
