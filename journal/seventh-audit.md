@@ -21,7 +21,16 @@ Each change adds rows that name it. So a reading says which changes it has seen,
 `bank-lies` plants five faults, such as a statement without its token, and each must be caught. Leases have no promise of their own: every job here has them.
 An older checker, which is not in this repository, judged names, trash, snapshots, rights, quotas, jobs and backups against a model, under such faults and full, frozen and drained disks.
 
-RUNS
+| Commit | What ran | Peers | Seed | Calls | Faults | Violations |
+|---|---|---|---|---|---|---|
+| 52ba48a8 | `bank`, `bank-churn` and `bank-lies`, with no erasures yet | 7 | 1 | 818 | 62 | 7 |
+| 4e5f5716 | `bank` | 7 | 2 | 298 | 12 | 0 |
+| 4e5f5716 | The older checker | 7 | 1 | 757 | 14 | 2 |
+| dca95777 | The same, corrected | 7 | 1 | 946 | 19 | 0 |
+| dca95777 | `bank-recovery`, in which no erasure was drawn | 12 | 3 | 265 | 4 | 0 |
+
+Of the first seven, four were writers that didn't wait. Three were the driver's: a script's job on a table that its own user is changing needs `--current-input`.
+The older checker's two followed syncs that 0.6.0 refuses, as its changelog says, and its model took for done. It now gives `--keep-both`.
 
 ## What was found
 
@@ -50,4 +59,12 @@ Files, a snapshot, the trash, rights and a stored answer were as before. A sync 
 
 ## The scripts of bugs that were fixed
 
-BUGS
+Each of 396 scripts shows one bug that 0.3.0 to 0.5.0 fixed. **Only 122 were run,** for want of cores: those of jobs, the shuffle, retries, purges and Python first, on builds from a36e121e to dca95777.
+117 held at once, and DuckDB's random numbers had come back. The scripts of the 16 bugs that were open at 0.5.0 all hold.
+
+| Script | What became of it |
+|---|---|
+| A full disk is blamed on the job | Its disks stay under 1 GB free, where every output is now doubted. It holds when room comes back |
+| A job prints the seats' key | The job now fails on its "Permission denied". It holds with `--allow errors` |
+| Six drains hang | The drains did not overlap, so it showed nothing |
+| The gateway after a step of the clock | It needs libfaketime, which was missing |
