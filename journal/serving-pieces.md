@@ -96,6 +96,9 @@ The Fleet then ran with all three. It had other machines, on which plain TCP cos
 
 **The peers got a sixth cheaper, and the job hardly shorter.** Each round now shows as a dip of half a second in the workers' share of the cores. Still larger rounds could save 1 or 2% more, and would hold the last stores up longer.
 
+Pieces are now gathered later, which could cost a storm. In storms 1 to 7 of the modelled Fleet, with the rounds as the only change, a job took 42.3 s on average for 41.2, and 903 maps ran again in all for 868.
+Five of the seven were shorter, and one was 9 s longer, so that is within chance. The real Fleet ran more maps again than before, 175 for 44 in an exodus and 1,106 for 850 in storm 2. Those are single runs of a build whose renewal had changed too, and the cause was not traced.
+
 These were tried in a loop of four processes that store and gather runs of 2.7 MB, over a loopback paced to 1.5 Gb/s, beside two busy processes. Cells are CPU s for each GB of runs, of all four.
 
 | Tried | Before | After | Verdict |
