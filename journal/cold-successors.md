@@ -32,7 +32,7 @@ An installed peer's start-up cache comes from a peer with no seat, so it had non
 
 | Option | Outcome |
 |---|---|
-| **Leases of up to 10 s, and of four times the peer's share of the pending maps.** They were 5 s and a half | Chosen. Peers work on for most of what is left, and the successor has little to deal. The model's calm maps end 0.3 s later, since more are taken back at the end |
+| **Leases of up to 10 s, and of four times the peer's share of the pending maps.** They were 5 s and a half | Chosen, for maps of under a second. Peers work on for most of what is left, and the successor has little to deal. The model's calm maps end 0.3 s later, since more are taken back at the end |
 | **A peer that may lead starts from the whole cache** | Chosen. A takeover then loads about 200 classes from the jar. Its memory was not measured |
 | **The peers on the new leader's machine drop their leases** as soon as they hear of it | Chosen. The leader spares that machine anyway, but could say so only after all greetings |
 | **A peer that has an heir bears 4 s more of silence** | Chosen. The heirs judge the leader. If they all fall silent with it, the peers search that much later |
@@ -49,6 +49,26 @@ An installed peer's start-up cache comes from a peer with no seat, so it had non
 | Before | 6.1 | Not measured |
 | The whole cache, the idle log, the peers' patience, and leases of 8 s | 5.8 | 1.35; 5.2 |
 | Leases of 10 s and four shares | 2.9, 3.4 | 0.86, 0.94; 3.3, 3.5 |
+
+At first all maps got the long leases. In `NightTest`'s night of departures, whose maps take seconds, six seeds then averaged 3.16 rooflines for 2.96, and each was worse. We didn't trace why.
+On four of those seeds the mean was 3.02 with the old leases, 3.18 with the new, 3.06 with leases that shrink while peers leave, and 3.04 with long ones for short maps alone. Any change to the leader's code moves one seed by 0.15.
+
+## What it costs now
+
+The Fleet again, on other machines, with all that was chosen above and other work on storms and the shuffle. Each fault is one run, and only the first machines had a profiler on every peer.
+
+| Seconds | Before | After |
+|---|---|---|
+| Calm | 22.3, 20.2 | 20.6, 22.4, 19.2 |
+| The leader is killed | 31.3 | **27.2** |
+| From the election to the first map | 6.2 | 5.3 |
+| The leader is frozen | 35.8 | **23.3** |
+| From the election to the first map | About 6.5 | 2.8 |
+| Peers that found the successor overdue | All | None |
+
+A frozen leader costs 2.7 s, and **a killed one 6.6, where the target is 1.5.** The two differ by their successors, not by their fates: the killed one's took 4 s over the greetings, and the frozen one's 2.
+The killed run was the second job after a storm, and its last reduce was 2 s late. Peers still run dry for 2 to 3 s, and the successor takes 4 s over the last 500 maps.
+What stands in the way is the successor's cold code, as the next section shows.
 
 ## Heirs that rehearse
 

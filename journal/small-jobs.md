@@ -79,6 +79,8 @@ The rest was the slowest of 24 maps, and then of 12 reduces. A map computes for 
 | No longer keep small jobs off depots | Done. Depots now grow with the shuffle, so among 300 desktops the rule never held. In the Fleet's model the worst was 3.1 s without it and 3.4 with it |
 | No longer wait 400 ms for a holder | Not taken: on 300 modelled desktops with 600 GB the worst went from 5.0 s to 7.7 |
 
+With clones and longer leases, on other machines, the ten took **2.5 to 5.2 s**, and the large job 24.6 where it took 19 to 22 alone. That is one run. The targets of 3 s and a tenth are both missed.
+
 The model's figures are of one seed, with six to eight small jobs. Its tasks vary far less than real ones, so clones gained little there: 3.4 s for 3.3 on the Fleet, and 5.0 for 6.1 on the desktops.
 
 ## Open

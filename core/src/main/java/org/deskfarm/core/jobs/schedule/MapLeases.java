@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToDoubleFunction;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
@@ -20,14 +21,18 @@ import org.jspecify.annotations.Nullable;
  * split, {@link Winners} admits one. See journal/leases.md.
  */
 final class MapLeases {
-  /** Longer than it takes to miss a frozen leader, and for a cold successor to deal. */
-  private static final long LEASE_MILLIS = 10_000;
-
   /**
-   * A peer holds at most this many times its share of the pending maps, so that all run out
-   * together.
+   * How much a peer may hold.
+   *
+   * @param shares times its share of the pending maps, so that all run out together
    */
-  private static final double TIMES_ITS_SHARE = 4;
+  private record Length(long millis, double shares) {}
+
+  /** A cold successor needs seconds to deal many maps (journal/cold-successors.md). */
+  private static final Length OF_SHORT_MAPS = new Length(10_000, 4);
+
+  /** Long maps are few, and those that are made up later suit the office better. */
+  private static final Length OF_LONG_MAPS = new Length(5_000, 0.5);
 
   /** Bounds the length of a lease of tiny maps. */
   private static final long LEAST_MAP_MILLIS = 40;
@@ -64,12 +69,14 @@ final class MapLeases {
 
   private final long job;
   private final SchedulerContext context;
+  private final BooleanSupplier mapsAreShort;
   private final Map<WorkerState, Lease> leases = new LinkedHashMap<>();
   private final Map<Long, Attempt> byId = new LinkedHashMap<>();
   private final Pace usualPace = new Pace();
   private long weight;
 
-  MapLeases(long job, SchedulerContext context) {
+  MapLeases(long job, SchedulerContext context, BooleanSupplier mapsAreShort) {
+    this.mapsAreShort = mapsAreShort;
     this.job = job;
     this.context = context;
   }
@@ -149,7 +156,7 @@ final class MapLeases {
   boolean wantsMore(WorkerState worker, double pendingWeight) {
     return measured(worker)
         && millisInHand(worker, leaseOf(worker))
-            < Math.min(LEASE_MILLIS, TIMES_ITS_SHARE * usualPace.millis(pendingWeight));
+            < Math.min(length().millis, length().shares * usualPace.millis(pendingWeight));
   }
 
   /** The maps that would begin only when other peers have run out, or far later than was meant. */
@@ -166,10 +173,10 @@ final class MapLeases {
               worker.session.quiet(now) || worker.heldByOtherJobs(job, now)
                   ? Double.POSITIVE_INFINITY
                   : millisInHand(worker, lease)
-                      - Math.min(2 * LEASE_MILLIS, share + TOLERATED_MILLIS);
+                      - Math.min(2 * length().millis, share + TOLERATED_MILLIS);
           for (Attempt map : lease.maps.reversed()) {
             excess -=
-                Math.min(LEASE_MILLIS, pace(lease).millis((double) map.weight)) / worker.slots();
+                Math.min(length().millis, pace(lease).millis((double) map.weight)) / worker.slots();
             if (excess <= 0) {
               break;
             }
@@ -184,13 +191,15 @@ final class MapLeases {
     long heardAt = worker.session.heardAt();
     double millis =
         Math.min(
-            pace(lease).millis((double) lease.weight), (double) (LEASE_MILLIS * lease.maps.size()));
+            pace(lease).millis((double) lease.weight),
+            (double) (length().millis * lease.maps.size()));
     long advancedAt = lease.advancedAt;
     for (Attempt begun : worker.attempts) {
       if (begun.job == job && !begun.task.hasRange()) {
         millis +=
             Math.min(
-                LEASE_MILLIS, begun.millisLeft(pace(lease).millis((double) begun.weight), heardAt));
+                length().millis,
+                begun.millisLeft(pace(lease).millis((double) begun.weight), heardAt));
         advancedAt = Math.max(advancedAt, begun.advancedAt);
       }
     }
@@ -199,6 +208,10 @@ final class MapLeases {
         0,
         millis / worker.slots()
             + (double) (still > STANDSTILL_MILLIS ? still : heardAt - context.now()));
+  }
+
+  private Length length() {
+    return mapsAreShort.getAsBoolean() ? OF_SHORT_MAPS : OF_LONG_MAPS;
   }
 
   /** A lease from an earlier leader may be on a peer that this one has yet to measure. */

@@ -141,7 +141,7 @@ final class Planner {
             });
     speculator = new Speculator(sizer, this::bytes);
     quota = new AttemptQuota(job.id(), speculator, this::bytes);
-    leases = new MapLeases(job.id(), context);
+    leases = new MapLeases(job.id(), context, speculator::mapsAreShort);
     merges = new DueMerges(job);
 
     reduces =
