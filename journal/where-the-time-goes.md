@@ -204,3 +204,7 @@ The model expects no gain: 61.6 s calm, and 90.3 with a crash of 30%. One machin
 ## The Fleet, with longer leases and a storm's queues mended
 
 **The question, written before the run:** do the cures that the traces suggested work on 1,000 real peers? And on Load, what do reading ahead and a clustered table gain?
+
+## The Office again
+
+**The question, written before the run:** since the last Office run the leader has lost its feed and gained a compiler, and leases are longer. Is it still the limit on 4,000 peers, and what does its loss cost? The Fleet's cores fill before its leader does.
