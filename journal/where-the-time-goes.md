@@ -196,14 +196,80 @@ That is two settings and no profile, and no quicker than it once was on CSV, so 
 **The question, written before the run:** why is a cold job twice a warm one, why does a frozen leader cost 20 s, and what do storms wait for while a third of the cores idle?
 None of the three shows in the model or on one machine, and the last run kept no logs or profiles of them.
 
+The build was a36e121e with a trace, and one peer in sixteen was profiled. 0.5.0 was not run on these machines. Then [two copies and gathered pieces](third-copy.md) ran on the same disks.
+
+| Seconds; maps run again | Three whole copies | Two, and the pieces |
+|---|---|---|
+| Cold | 42.4 | 40.4 |
+| Calm | 22.3, 20.2 | 23.5, 20.3 |
+| 30% crash | 34.9; 44 | 32.9; 151 |
+| Storm 2 | 84.6; 850 | 71.1; 847 |
+| The leader is killed; frozen | 31.3; 35.8 | |
+| Ten small jobs beside it, which take 2 s alone | 2.0 to 6.3 | |
+
+**A wrong guess, which we had called the large cut that was left:** a third of the traffic is only 4% of the CPU. Peers pay for messages and wake-ups, not for bytes.
+The traces are read in the entries on [the storm](a-real-storm.md), [lost leaders](cold-successors.md) and [the cold job](cold-fleet.md).
+
+**A mishap that cost twelve minutes.** The profiler crashed one peer before its first greeting. It knew only the founder, which had been retired since, and these machines have no broadcast to find others by. The bed hadn't noticed, as it counted the founder among the thousand.
+
 ## Load, for the first time in this release
 
 **The question, written before the run:** with 10 GB on each PC and disks of 100 MiB/s, has anything been gained on 0.5.0, and does the queue for syncs help or harm?
 The model expects no gain: 61.6 s calm, and 90.3 with a crash of 30%. One machine can't cap forty disks and ports apart.
 
+All ran on the same 40 machines, one build after another. **The limit is 38.8 s,** by disks; ports need 31.4, and cores 16.8. Every answer was right.
+
+- **A** is 514cf2e8, and **B** is 107a5ead, whose maps read ahead.
+
+| Seconds, every run | 0.5.0 | A without the queue | A | B |
+|---|---|---|---|---|
+| Cold | 101.5 | 91.5 | 78.9 | 75.4 |
+| **Calm** | **91.2, 90.3** | 83.6 | 73.7, 70.7, 72.0, 76.1 | **69.4, 66.4** |
+| Repair in a calm job, GB | 16 to 19 | 12 | 0 to 4 | 0 |
+| 30% crash | 120.0 | | 100.8 | |
+
+**The gain is 1.34 times,** where the target is 1.5, and the job takes 1.7 times the limit. The queue for syncs gave about 11 s, and B's changes 5. The model was 15% too quick for A.
+Two more of A's runs changed nothing: 72.1 with peers that never pre-empt a worker, and 71.6 with `--live-copies 2`, which only spares renewals.
+
+| The last calm job of each | 0.5.0 | B |
+|---|---|---|
+| Maps: half of the PCs, 90%, the last | The last at 73.2 | 46.9, 48.3, 49.3 |
+| Reduces, likewise | Committed at 89.3 | 64.0, 64.5, 65.6 |
+| Cores in the maps, %: workers, peers, kernel, disk, stolen, idle | 16, 17, 24, 12, 13, 18 | 20, 19, 35, 7, 12, 7 |
+| In the reduces | 48, 10, 14, 0, 8, 20 | 48, 13, 22, 0, 10, 7 |
+| Slots in the maps, %: computing, sending, disk, waiting | Not measured | 20, 26, 23, 30 |
+| In the reduces | | 48, 16, 0, 35 |
+| What they waited for | | A core, nearly always |
+| Why the last three were last, in each phase | | Two had more work, and one was slower |
+
+**What stands in the way is now the cores, and not the disks.** The machines spend 9.8 CPU s on each GB, which is 49 s of 80 cores before the eighth that the host takes. Their tunnels alone take a quarter of the cores in the maps, which a real PC's network card would not.
+So overlapping the idle disks of the reduces with the maps could gain 8 s at most.
+
+**A clustered table halves it.** At half the size, since a machine's disk can't hold both forms of 10 GB, raw files took 37.5, 36.0 and 41.0 s, and a table clustered by policy 18.6, 18.2 and 19.2, with the same answer.
+Its shuffle was 6.7 GB against 24.0. Making the table took 268 s, with no caps.
+
 ## The Fleet, with longer leases and a storm's queues mended
 
 **The question, written before the run:** do the cures that the traces suggested work on 1,000 real peers? And on Load, what do reading ahead and a clustered table gain?
+
+Load's answers are above. The Fleet had new machines, with a limit of 3.7 s. **0.5.0 was not run on them,** so these figures can be set only roughly beside the earlier ones. Every answer was right, and debug logs were on.
+
+| Seconds; maps run again | The traced run | 107a5ead | 6f8aed0a |
+|---|---|---|---|
+| Cold | 42.4 | **33.8** | 35.9 |
+| Calm | 22.3, 20.2 | 20.6, 22.4, 19.2 | 22.1 |
+| The machines' CPU s/GB in those | 15.3, 14.2 | 13.8, 13.6, 12.7 | 14.6 |
+| The leader is killed | 31.3 | 27.2 | |
+| The leader is frozen | 35.8 | **23.3** | |
+| 30% crash | 34.9; 44 | 29.6; 175 | |
+| Storm 2 | 84.6; 850 | 79.5; 1,106 | 85.8; 960 |
+| Storm 1 | | 69.0; 135 | |
+| Ten small jobs beside it; the big one | 2.0 to 6.3; 23.9 | 2.5 to 5.2; 24.6 | |
+
+In the job of 19.2 s, half of the PCs had ended their maps at 11.4 s, 90% at 12.0 and the last at 12.6. For the reduces that was 15.2, 16.4 and 17.6.
+In the maps, slots computed 23% of the time, sent for 21, and waited for a core for 48. In the reduces they computed for 39, and waited for other tasks for 26 and for a core for 18. The last had more work, or were slower.
+
+**Cold jobs and lost leaders gained. Calm jobs hardly did, and storms not at all,** with more maps run again. [The storm's entry](a-real-storm.md#what-stands-in-the-way) says what stands in the way.
 
 ## The Office again
 
