@@ -29,6 +29,8 @@ Limiting the reduces emptied their queue, from 7,900 to 30, but gained only a fe
 - **70 s for the reduces,** where the roofline counts 40. Their 33,000 maps make 350 million pieces, which cost 7 s, and each reduce takes 10.
 - **6 s for the commit,** whose largest actions take the leader 0.4 to 1.0 s each.
 
+**Waking makes the office slower:** 407 s with `--wake`, where the target is 280. It has 3,074 PCs and not 2,239, but the store then keeps fewer copies. So 6.2 TB are read for rebuilds and not 1.3, and the uplinks and the trunk are full to the end. Its roofline is 264 s.
+
 ## A twentieth of the company
 
 Its disks are full for the first nine minutes. From then on it waits for what must cross between buildings, yet those links were only 60 to 80% busy.
@@ -58,17 +60,30 @@ Its disks are full for the first nine minutes. From then on it waits for what mu
 | 9% | Reviews of attempts and of depots | Rarer then too |
 | None | The survey took a quarter of an hour to go round, so 1,200 PCs that came in mid-job had no work of their own | A newcomer's splits are listed at once, for 4% |
 
-| Mapped after | 210 s | 450 s |
+| Mapped after | 210 s | 420 s |
 |---|---|---|
-| Before | 9% | 27% |
-| The first two rows, in part | 11% | 31% |
-| All but the renewals and the newcomers, and with the twentieth's changes | 13% | 38% |
-| All | 13% | 40% |
-| A twentieth | 15% | 43% |
+| Before | 9% | 25% |
+| The first two rows, in part | 11% | 29% |
+| All but the renewals and the newcomers, and with the twentieth's changes | 13% | 35% |
+| All | 13% | 37% |
+| A twentieth | 15% | 38% |
 
 The rows were not timed one by one: a night takes an hour of a busy machine.
 
-COMPANY
+## The whole company's night
+
+With all of the above it took **28.0 minutes,** where the roofline is 10.4 and the target 20. No finished map ran again. The leader had 1.0 GB and was 94% busy, and its longest action took 5.5 s.
+
+| Until | What it waited for | Change, made afterwards |
+|---|---|---|
+| 75 s | Watching the second building fill, and the first survey | |
+| 960 s | Disks, the floors' links and the leader, all nearly full. The second building's band was then as good as mapped | |
+| 1,220 s | The first building's last 7%. It had about 64% of the keys, and its link stood at 60% while rebuilds filled its floors' links | A site of many floors rebuilds by choice only if that can add a third to its link. A filling site's share goes by what it will lack at the end, and by its desktops alone: 60% |
+| 1,642 s | **The leader, for most of the reduces.** It ranked 120 PCs of all floors for each copy of 590,000 chunks of output, which was 58% of its thread | The writer's floor's twelve are tried first |
+| 1,680 s | The commit: tags, two audits of the ledger, and building 10,000 manifests twice. Applying its record is the 5.5 s | Not changed |
+
+**A twentieth hides three of these.** Its sites have four floors, so that a rebuild crosses a fifth as many links, and its leader is never full. With these changes it took 1,205 s, and 1,237 with the shares by desktops too.
+
 
 ## Why chunks are still not dealt in groups
 
