@@ -55,3 +55,21 @@ The order should matter at full size, where the busiest policy fills many maps a
 Reducing in the maps would leave almost no shuffle. It isn't built: the engine would have to prove that a job's group follows from the key, parts would no longer be a reducer's, and most policies have a row in some later layer anyway.
 
 The sort that makes the table costs 60 to 80 CPU s for each GB, with no step over a quarter of it. That is ten risk runs.
+
+## Thirty nights
+
+`bench/changes --nights 30 --size 1GB --peers 3 --times 7`, once, on four cores of a busy machine. Each night merges corrections to 0.1% of the rows, and compacts 1%. It erases nothing: at this size one key would rewrite a thirtieth of the table.
+
+A night's commits wrote **1.15%** of the table on average, and 1.99% on the night that the busiest policy was compacted. The target is 2%. That counts parts and vectors, not shuffles or intermediates. The table ended 4.8% larger.
+
+| Medians of seven, in turn: seconds; CPU s | Raw files | Fresh table | After 30 nights |
+|---|--:|--:|--:|
+| Sum by line of business | 0.22; 0.78 | 0.24; 0.83 | 0.39; 1.23 |
+| Risk job | 1.45; 5.07 | 1.11; 3.84 | 1.41; 4.74 |
+| Its shuffle, MB | 110 | 29 | 44 |
+| Look-up of a busy policy | 1.04; 3.74 | 0.13; 0.25 | 0.17; 0.54 |
+
+**The scan misses its target of 10% slower: it takes 48% more CPU, and the risk job 23%.** The vectors aren't the cause. With 3% of the rows deleted and no new parts, nine pairs gave 1.27 CPU s against 1.25.
+We suspect the price of opening each of the 60 or more small parts that the nights leave, which would fade in a larger table. That isn't shown: no larger one was aged.
+
+The shuffle grew by half for 3% of the rows. By reading, a layer of corrections made the combiner pause, and the pause ran on into compacted chunks. It no longer pauses on clustered input. The nights weren't run again.

@@ -44,3 +44,6 @@ The cost is caution: a PC that was on only between a removal and the next questi
 
 `ErasureIT` plants a marker, keeps every key that any reader was given, and kills the leader during the erasure with a holder already off. It then tries each way of undoing it.
 Once nothing is said to remain, it decrypts and searches every disk and the backup, and looks for the parity that could have rebuilt a marked chunk. It has no keys for runs, which it can search only as they lie.
+`RemaindersTest` moves, snapshots and restores a table at random, and searches the catalogue. It fails without the guard on restores, and without the search of the trash.
+
+In one run outside the tests, two nights of `MERGE`, erasure and compaction ran on eight real peers through eight departures, the leader's among them. The table and a snapshot matched a query on the raw files, and the report became clear.
