@@ -50,7 +50,16 @@ One run each. The 28 MB are the policies alone.
 | A run of equal keys takes one search and one hash, in a batch that fits the cache | 59.6 | 9.5, 10.1 |
 
 The last two are within the noise here. In a profile, folding fell from 38% of the workers' time to 26%, over half of which is the job's own code.
-The order should matter at full size, where the busiest policy fills many maps and its claims would otherwise not meet. That wasn't run.
+The order should matter at full size, where the busiest policy fills many maps and its claims would otherwise not meet. It wasn't tried there without.
+
+On the Load bed, with its capped disks and ports but 200 GB, since 400 wouldn't fit beside its table:
+
+| Three runs each, with one digest | Seconds | Shuffled, GB |
+|---|---|--:|
+| Raw files | 37.5, 36.0, 41.0 | 24.0 |
+| A fresh clustered table | 18.6, 18.2, 19.2 | 6.7 |
+
+That is **2.0 times** as fast, which is the target. Making the table took 4 min 28 s, without the caps. An aged table wasn't run there.
 
 Reducing in the maps would leave almost no shuffle. It isn't built: the engine would have to prove that a job's group follows from the key, parts would no longer be a reducer's, and most policies have a row in some later layer anyway.
 
