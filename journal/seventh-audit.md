@@ -28,6 +28,8 @@ An older checker, which is not in this repository, judged names, trash, snapshot
 | 4e5f5716 | The older checker | 7 | 1 | 757 | 14 | 2 |
 | dca95777 | The same, corrected | 7 | 1 | 946 | 19 | 0 |
 | dca95777 | `bank-recovery`, in which no erasure was drawn | 12 | 3 | 265 | 4 | 0 |
+| 572ed953 | `bank`; and `bank-lies`, which caught all five | 7 | 4 | 432 | 18 | 0 |
+| 572ed953 | The older checker | 7 | 2 | 417 | 5 | 0 |
 
 Of the first seven, four were writers that didn't wait. Three were the driver's: a script's job on a table that its own user is changing needs `--current-input`.
 The older checker's two followed syncs that 0.6.0 refuses, as its changelog says, and its model took for done. It now gives `--keep-both`.
