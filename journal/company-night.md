@@ -29,6 +29,8 @@ Limiting the reduces emptied their queue, from 7,900 to 30, but gained only a fe
 - **70 s for the reduces,** where the roofline counts 40. Their 33,000 maps make 350 million pieces, which cost 7 s, and each reduce takes 10.
 - **6 s for the commit,** whose largest actions take the leader 0.4 to 1.0 s each.
 
+An early exodus costs a quarter of the office 1.05 times its calm night: 259 s against 246. The whole office's was not played.
+
 **Waking makes the office slower:** 407 s with `--wake`, where the target is 280. It has 3,074 PCs and not 2,239, but the store then keeps fewer copies. So 6.2 TB are read for rebuilds and not 1.3, and the uplinks and the trunk are full to the end. Its roofline is 264 s.
 
 ## A twentieth of the company

@@ -119,4 +119,6 @@ The forecast goes by bytes and measured rates, and no longer swings fourfold. Bu
 | 4,000 PCs and 60 TB | 168, 261 | 106, 171 | 47, 81 |
 | A quarter of that | 160, 229 | 114, 169 | 111, 79 |
 
-About 35 s of each error is the reduces and the commit, which a first run can only guess, and the model's runs count no records. A nightly job takes that time from its last run, which the model doesn't give it. Nothing was changed.
+About 35 s of each error is the reduces and the commit, which a first run can only guess, and the model's runs count no records. A nightly job takes that time from its last run, which the model doesn't give it.
+
+On 1,000 real peers a job of 34 s was said to have 25 minutes left. The same job had last run on a thousandth of the input, and its reduces' time on the clock was multiplied by that. It now counts only if the input has at most doubled. The cause was found by reading, and the run was not repeated.

@@ -37,6 +37,9 @@ final class JobForecast {
   /** What the risk job's reduces take over its maps, on any PC. */
   private static final double USUAL_REDUCES_OVER_MAPS = 0.7;
 
+  /** A far smaller run left most slots idle, so its time on the clock doesn't scale. */
+  private static final double MOST_GROWTH = 2;
+
   private static final double FIRST_SIGN = 0.05;
   private static final int SAMPLED_MAPS = 20;
 
@@ -117,8 +120,8 @@ final class JobForecast {
       boolean begun =
           reducing.doneTasks() > 0 || runningReduces.stream().anyMatch(r -> r.millis() > 0);
       double largest = (double) Arrays.stream(weights).max().orElse(0) / reduceWeight;
-      double least =
-          lastRun.getJob() != 0 ? lastReducingMillis() * growth() : largest * reduce.cost();
+      boolean alike = lastRun.getJob() != 0 && growth() <= MOST_GROWTH;
+      double least = alike ? lastReducingMillis() * growth() : largest * reduce.cost();
       millis += Math.max(reduce.millis(), begun ? 0 : least);
       pendingTasks += job.winners.mapsComplete() ? reducing.pendingTasks() : 0;
     }
