@@ -84,7 +84,12 @@ With all of the above it took **28.0 minutes,** where the roofline is 10.4 and t
 | 1,642 s | **The leader, for most of the reduces.** It ranked 120 PCs of all floors for each copy of 590,000 chunks of output, which was 58% of its thread | The writer's floor's twelve are tried first |
 | 1,680 s | The commit: tags, two audits of the ledger, and building 10,000 manifests twice. Applying its record is the 5.5 s | Not changed |
 
-**A twentieth hides three of these.** Its sites have four floors, so that a rebuild crosses a fifth as many links, and its leader is never full. With these changes it took 1,205 s, and 1,237 with the shares by desktops too.
+With those changes, but for the shares by desktops, it took **24.7 minutes:** the maps ended at 1,191 s, the reduces at 1,444, and the commit came at 1,481. The leader was 92% busy. A night with those shares too was level with it at 870 s, and was stopped.
+
+**What stands in the way is still the leader,** and half of the slots have no task during the reduces. It then spends 40% on messages, a third of which are questions about where to store a chunk, and 24% on searching all homes for a range to spare.
+Next: a writer's output should go to a list of PCs, as its runs do; spare ranges should be kept in a queue; and the commit should work in slices.
+
+**A twentieth hides most of this.** Its sites have four floors, so that a rebuild crosses a fifth as many links, and its leader is never full. With these changes it took 1,205 s, and 1,237 with the shares by desktops too.
 
 
 ## Why chunks are still not dealt in groups
