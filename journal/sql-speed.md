@@ -131,3 +131,22 @@ They take 2.5 cores, which is a third of this bed and would be a tenth of Open. 
 
 38 new statements of the kinds that actuaries write, on that benchmark's tables, all gave DuckDB's answers.
 One had to be reworded: plain DuckDB was stopped after six minutes on a window with a running `count(note) FILTER` over 900 MB, which the cluster had answered in 11 s. That answer is unchecked.
+
+## Parquet, and two more suites
+
+`bench/sql --parts web,groups` has 24 queries of ClickBench's kinds and 15 of H2O's, on five million rows of stored CSV. Their first run, on four busy cores, took 80 and 17 s warm, where DuckDB took 5.5 and 3.2 on Parquet.
+
+- **Ids of 19 digits** made most of that first gap. Plain numbers ended at 18 digits, so each went through a regular expression: over 3 s for a column. They now have a loop of their own.
+- **`count(*)`** read a column just to count, and happened to take one of those. It now asks for a column that no file has.
+- **A cycling column** was stored at 64 bits a value, so its file stayed text. See [direct queries](direct-queries.md#the-table-that-was-stored-as-text).
+- The large join and grouping have flat profiles: DuckDB a third, and then packing, copying and hashing blocks.
+
+In TPC-H on Parquet at scale 3, reading took 64% of the workers' CPU, and DuckDB 18%.
+
+| Part | Share | What was done |
+|---|---|---|
+| The library's decoding: an array for each page and each string, and copies to and from native memory | About 22% | `PlainPage` decodes plain and dictionary pages a batch at a time. That part is now about 6% of a smaller whole. The library keeps booleans and the rarer encodings |
+| Snappy | 15% | Nothing. On the file's own pages a decoder of ours was 6 to 29% quicker, and aircompressor slower. That is 3% of all, for code that we would have to keep |
+| The store's own zstd, over Snappy's bytes | 9% | Nothing. It saves 8 to 24% of most large pages and 72% of one, and an office's disks are slower than zstd |
+
+The decoder by itself took the warm round from 123 to 100 CPU s, in one run of each on a busy machine. It also gave DuckDB's digest for 41 files from pyarrow, of both page versions, five codecs and four encodings.
