@@ -141,6 +141,8 @@ One had to be reworded: plain DuckDB was stopped after six minutes on a window w
 - **A cycling column** was stored at 64 bits a value, so its file stayed text. See [direct queries](direct-queries.md#the-table-that-was-stored-as-text).
 - The large join and grouping have flat profiles: DuckDB a third, and then packing, copying and hashing blocks.
 
+With those mended, the warm rounds took 90 CPU s for 291, and 36 for 49. That is one run of each, and the machine was busier the second time: the suites took 38 and 16.5 s, which is 4.4 and 3.8 times DuckDB's in the same run.
+
 In TPC-H on Parquet at scale 3, reading took 64% of the workers' CPU, and DuckDB 18%.
 
 | Part | Share | What was done |
@@ -149,4 +151,7 @@ In TPC-H on Parquet at scale 3, reading took 64% of the workers' CPU, and DuckDB
 | Snappy | 15% | Nothing. On the file's own pages a decoder of ours was 6 to 29% quicker, and aircompressor slower. That is 3% of all, for code that we would have to keep |
 | The store's own zstd, over Snappy's bytes | 9% | Nothing. It saves 8 to 24% of most large pages and 72% of one, and an office's disks are slower than zstd |
 
-The decoder by itself took the warm round from 123 to 100 CPU s, in one run of each on a busy machine. It also gave DuckDB's digest for 41 files from pyarrow, of both page versions, five codecs and four encodings.
+The warm round went from 123 CPU s to 100 and 95, in single runs on a busy machine, with the decoder and some smaller changes. That is 3.0 times DuckDB's time in the same run, where it was 4.5.
+Spark was not timed in turn with it on a quiet machine, so four times its speed is not shown. By the CPU alone, the earlier 2.9 would now be about 3.7.
+
+The decoder gave DuckDB's digest for 41 files from pyarrow, of both page versions, five codecs and four encodings.
