@@ -3,7 +3,7 @@
 ## The problem
 
 On the Fleet a cold job took 42.4 s and a warm one 20.2, and an earlier draft's cold job had been a sixth slower than 0.5.0's. Nobody had traced either. The target was 20 s.
-**It is missed.** What follows takes about a tenth off the cold costs, and says where the rest lies.
+**It is missed:** a later Fleet took 33.8 s cold and 19.2 to 22.4 warm.
 
 ## Where the extra time goes
 
@@ -69,7 +69,7 @@ A map has 22 MB and 400 ranges, and a reduce 9,000 pieces. Warm, they take about
 It pays once C1 doesn't inline, since each small method is then compiled once and not again in every caller.
 
 **The third row was landed, and undone.** Warm jobs that work row by row were 7% slower with it. And beside 0.5.0 a grep was a quarter slower, which the recorded tasks didn't show:
-the regular expression's inner method is just about 600 bytes of code, and was no longer inlined. The old limit of 600 lost it too, in this build, so it is now 1,000, with 150 bytes of bytecode. That costs the risk job about 2%.
+the regular expression's inner method was no longer inlined, we think for the size of its compiled code. The old limit of 600 lost it too, in this build, so it is now 1,000, with 150 bytes of bytecode. That costs the risk job about 2%.
 
 | Also tried, on nine maps, against 2,295 | | Verdict |
 |---|---|---|
@@ -80,6 +80,18 @@ the regular expression's inner method is just about 600 bytes of code, and was n
 | A nursery of 16 MB | 2,220 | Within the noise |
 
 C2 spends about 9 ms on each of some 70 loops, however short. No option changes that without slowing the loop. What would is compiled code in the JDK's cache.
+
+## The Fleet again
+
+One cold run, on other machines, of 107a5ead. That has the peers' changes and the third row above, and much other work besides, so the gain can't be shared out.
+
+| | Before: cold; the best warm | After |
+|---|---|---|
+| Seconds | 42.4; 20.2 | 33.8; 19.2 |
+| Workers, CPU s | 2,000; 990 | 1,710; 895 |
+| Peers | 2,650; 990 | 1,890; 820 |
+| Connections | 13,900; 1,450 | 10,500; 1,430 |
+| GB across the trunk | 9.8; 1.3 | 3.3; 0.7 |
 
 ## Warm workers
 
@@ -98,3 +110,34 @@ A map's fixed cost in its worker is about 5.5 ms on that busy machine, in parts 
 
 Its profile is as flat as [before](quick-put.md). The one outlier was the judge's test for words such as N/A, which hashed 19 letters of every note: 0.55 of 16 CPU s/GB. It now counts them a word at a time.
 A worker's compiler options and huge pages gave 41.0 CPU s for 42.1, and no shorter a wait, in one run each. The judge's pass over free text is still a tenth of the client, and is what stands between 1.7 times 0.5.0 and 2.
+
+## Beside 0.5.0
+
+Both ran in turn on a 32-core EPYC, three times each. `bench/open` had 4 GB, so each of its twelve workers has only 15 maps a job and is never quite warm.
+
+| `bench/open`, at 572ed953 | 0.5.0 | Now |
+|---|---|---|
+| Cold, s | 4.4, 3.7, 4.2 | 3.8, 3.5, 3.6 |
+| Cold, CPU s/GB | 21.3, 18.2, 20.3 | 19.3, 17.6, 18.0 |
+| Warm, s | 2.4, 2.1, 2.1 | 2.1, 2.0, 2.0 |
+| Warm, CPU s/GB | 12.2, 10.4, 11.0 | 10.4, 10.0, 10.7 |
+| The put, s | 12.6, 11.7, 13.5 | 8.4, 7.2, 8.0 |
+
+The jobs of `bench/ordinary` and two of `bench/streaming` ran side by side, on three or four peers each, with 0.06 to 0.4 GB. These are median CPU seconds of a cluster's third job.
+The first comparison found the grep's loss. The second has its cure, but its machine was disturbed: single runs differ by up to a half.
+
+| 0.5.0; ours | At 77bb632c | At 7d47125a |
+|---|---|---|
+| Grep | 4.0; 5.3 | 5.3; 3.5 |
+| Words | 11.9; 13.7 | 13.8; 12.0 |
+| Index | 12.6; 11.9 | 16.1; 12.5 |
+| Sort | 8.0; 8.2 | 9.7; 7.8 |
+| Statistics | 4.2; 4.4 | 3.8; 4.1 |
+| Join | 7.7; 8.4 | 9.8; 7.2 |
+| Sessions | 3.6; 4.0 | 3.9; 3.9 |
+| Means | 12.3; 10.9 | 15.8; 11.2 |
+| Ranks | 20.0; 19.4 | 24.4; 19.7 |
+| Word count in Python | 1.6; 2.0 | 2.3; 1.8 |
+| Risk job in Python | 1.6; 1.5 | 2.3; 2.0 |
+
+So that none is slower is not proved. Statistics was dearer both times, by less than the spread of its runs.
