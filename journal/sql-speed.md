@@ -152,6 +152,6 @@ In TPC-H on Parquet at scale 3, reading took 64% of the workers' CPU, and DuckDB
 | The store's own zstd, over Snappy's bytes | 9% | Nothing. It saves 8 to 24% of most large pages and 72% of one, and an office's disks are slower than zstd |
 
 The warm round went from 123 CPU s to 100 and 95, in single runs on a busy machine, with the decoder and some smaller changes. That is 3.0 times DuckDB's time in the same run, where it was 4.5.
-Spark was not timed in turn with it on a quiet machine, so four times its speed is not shown. By the CPU alone, the earlier 2.9 would now be about 3.7.
+Spark was not timed in turn with it on a quiet machine, so four times its speed is not shown. By the CPU alone, the earlier 2.9 would now be about 3.7. One cold round of each, at a load of 95, took 56 s and Spark 176.
 
 The decoder gave DuckDB's digest for 41 files from pyarrow, of both page versions, five codecs and four encodings.
