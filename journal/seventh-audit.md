@@ -29,6 +29,7 @@ An older checker, which is not in this repository, judged names, trash, snapshot
 | dca95777 | The same, corrected | 7 | 1 | 946 | 19 | 0 |
 | dca95777 | `bank-recovery`, in which no erasure was drawn | 12 | 3 | 265 | 4 | 0 |
 | 572ed953 | `bank`; and `bank-lies`, which caught all five | 7 | 4 | 432 | 18 | 0 |
+| 572ed953 | `bank-churn` | 7 | 5 | 571 | 48 | 0 |
 | 572ed953 | The older checker | 7 | 2 | 417 | 5 | 0 |
 
 Of the first seven, four were writers that didn't wait. Three were the driver's: a script's job on a table that its own user is changing needs `--current-input`.
