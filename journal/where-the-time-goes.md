@@ -274,3 +274,23 @@ In the maps, slots computed 23% of the time, sent for 21, and waited for a core 
 ## The Office again
 
 **The question, written before the run:** since the last Office run the leader has lost its feed and gained a compiler, and leases are longer. Is it still the limit on 4,000 peers, and what does its loss cost? The Fleet's cores fill before its leader does.
+
+The build is 33668b18, on 200 four-core machines with 20 Gb/s between the floors. Plain TCP cost 8.5 CPU s/GB. Every answer was right, and no peer halted.
+
+| Seconds, every run | 33668b18 |
+|---|---|
+| Cold | 49.7 |
+| The second job | 28.8 |
+| **Calm** | **27.3, 27.6, 26.3** |
+| Default options: 10,471 maps | 26.7 |
+| The leader is killed | 29.8 |
+| 30% crash; 1,200 departures, and 423 maps run again | 28.2 |
+
+**A killed leader now costs under 3 s, where it cost 18, and an exodus 1.03 times calm, where it cost 1.5.** Peers that leave give their cores to the rest, which flatters that.
+
+## Two faults of the table itself
+
+A change to repair shifted the simulator's random draws, and two tests of `job explain` failed that had passed by their seeds. Each was mended in the product.
+
+- A PC twice as slow was reported as 1.42 times. The quartile of its last 15 tasks was too noisy, so it now keeps 64.
+- Absent PCs were blamed for the whole of a job's last wait for slots, though a job of several waves would have had a last wave on more PCs too. That was a known bug, and is closed.

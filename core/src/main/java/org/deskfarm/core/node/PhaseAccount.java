@@ -10,7 +10,7 @@ import org.deskfarm.format.wire.TaskUsage;
 
 /** One PC's sums for one phase of a job, from which it makes its {@link PcTime}. */
 final class PhaseAccount {
-  private static final int PACES_KEPT = 15;
+  private static final int PACES_KEPT = 64;
 
   /** While the PC works, the leader hears of it every tenth of the time so far, within these. */
   private static final long LEAST_GAP_MILLIS = 1_000;

@@ -128,7 +128,7 @@ public final class LayoutPlanner {
             (zone, workers) -> {
               long here =
                   workers.stream().filter(each -> counted.test(each.session.info())).count();
-              parts.put(zone, here / Math.max(1.0, here + away.getOrDefault(zone, 0L)));
+              parts.put(zone, here / (double) Math.max(1, here + away.getOrDefault(zone, 0L)));
             });
     return parts;
   }

@@ -38,6 +38,8 @@ public final class Forecasts {
     /** Not yet in the log. */
     double queuedMillis;
 
+    long mostWanted;
+
     Entry(JobForecast forecast) {
       this.forecast = forecast;
     }
@@ -134,7 +136,9 @@ public final class Forecasts {
     // With no slot there is no forecast, but the job is late if even all of them wouldn't do.
     entry.forecast.update(run.attempts(), entry.shutOut ? all : slots, context.now());
     long wanted = own + (long) entry.forecast.pendingTasks();
-    noteAbsence(run, wanted, passed);
+    entry.mostWanted = Math.max(entry.mostWanted, wanted);
+    // A job of several waves would have had a last one on more PCs too.
+    noteAbsence(run, wanted > context.slots() ? entry.mostWanted : wanted, passed);
     double lost = lostShare(wanted, slots, all);
     boolean queued = lost > 0;
     entry.queuedMillis += passed * lost;

@@ -14,8 +14,6 @@ import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -152,11 +150,6 @@ class UnattendedTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "absence_is_overstated",
-      rank = Rank.FALSE_REPORT,
-      summary = "`job explain` may blame absent PCs for about a task's length more than they cost.",
-      failsWith = "to be between")
   void alsoIfItsLastTasksWaitForSlots() {
     timeLostToAbsentPcsIsReported(17);
   }
