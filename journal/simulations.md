@@ -76,7 +76,7 @@ Items are now pickled one by one. A large object in many items would have been s
 
 ## Figures
 
-`bench/simulations`, with four peers of one slot on four cores that other work shared. Each is a single run, and the load changed within it, so a run on a quiet machine is still due.
+`bench/simulations`, with four peers of one slot on four cores that other work shared. Each is a single run, and the load changed within it.
 
 | Items | Local processes | `farm.map` | Ratio |
 |---|---|---|---|
@@ -84,3 +84,6 @@ Items are now pickled one by one. A large object in many items would have been s
 | 5,000 | 103.5 s | 103.4 s | 1.00 |
 
 There, at a load of 140, 20,000 empty items took 7 s. The cookbook's quarter-end run took 30 s with its 157 MB environment, and its GLM 61 s with the making of its table.
+
+On a quiet machine, 5,000 items were then timed three times on each of two builds. Before forks were watched for changes to packages, `farm.map` took 46.5, 47.6 and 48.9 s, or 1.05, 1.10 and 1.18 times local processes.
+With that, it took 47.5, 48.3 and 58.5 s, or **1.19, 1.27 and 1.18 times,** where the target is 1.25. The host was busy in the last run. Six long tasks beside two queries a second took no longer than alone, in all six runs.

@@ -277,14 +277,27 @@ In the maps, slots computed 23% of the time, sent for 21, and waited for a core 
 
 The build is 33668b18, on 200 four-core machines with 20 Gb/s between the floors. Plain TCP cost 8.5 CPU s/GB. Every answer was right, and no peer halted.
 
-| Seconds, every run | 33668b18 |
-|---|---|
-| Cold | 49.7 |
-| The second job | 28.8 |
-| **Calm** | **27.3, 27.6, 26.3** |
-| Default options: 10,471 maps | 26.7 |
-| The leader is killed | 29.8 |
-| 30% crash; 1,200 departures, and 423 maps run again | 28.2 |
+| Seconds, every run | 33668b18 | 0.5.0, afterwards |
+|---|---|---|
+| Cold | 49.7 | 55.2 |
+| The second job | 28.8 | 48.9 |
+| **Calm** | **27.3, 27.6, 26.3** | **43.9** |
+| Default options: 10,471 maps | 26.7 | |
+| The leader is killed | 29.8 | |
+| 30% crash; 1,200 departures, and 423 maps run again | 28.2 | |
+
+**The gain is 1.6 times,** where the target is 3, and the job takes 6.2 times the limit of 4.4 s. 0.5.0 had only one calm run: we gave the machines back during its second, and it may still have been getting quicker.
+
+| The job of 27.6 s | Maps | Reduces |
+|---|---|---|
+| Half of the PCs, 90%, the last | 14.4, 15.6, 18.2 | 21.3, 22.8, 25.4 |
+| Cores, %: workers, peers, kernel, stolen, idle | 21, 27, 21, 14, 16 | 34, 14, 13, 9, 30 |
+| Slots, %: computing, sending, disk, waiting | 21, 35, 1, 43 | 33, 14, 0, 53 |
+| Of that waiting: for the leader, a core, other tasks | 6, 26, 9 | 13, 14, 26 |
+| Why the last three were last | Two were slower, and one waited | One each: slower, more work, waiting |
+| The leader's thread, %: running, queued; its ms for each map | 49, 11; 0.25 | |
+
+The leader is no longer the limit in the maps. **The cores' work takes 15 s, and the two tails 5.** The client's start, the sample and the commit take about 3 more.
 
 **A killed leader now costs under 3 s, where it cost 18, and an exodus 1.03 times calm, where it cost 1.5.** Peers that leave give their cores to the rest, which flatters that.
 

@@ -26,7 +26,7 @@ final class MapLeases {
    *
    * @param shares times its share of the pending maps, so that all run out together
    */
-  private record Length(long millis, double shares) {}
+  private record Length(double millis, double shares) {}
 
   /** A cold successor needs seconds to deal many maps (journal/cold-successors.md). */
   private static final Length OF_SHORT_MAPS = new Length(10_000, 4);
@@ -190,9 +190,7 @@ final class MapLeases {
   private double millisInHand(WorkerState worker, Lease lease) {
     long heardAt = worker.session.heardAt();
     double millis =
-        Math.min(
-            pace(lease).millis((double) lease.weight),
-            (double) (length().millis * lease.maps.size()));
+        Math.min(pace(lease).millis((double) lease.weight), length().millis * lease.maps.size());
     long advancedAt = lease.advancedAt;
     for (Attempt begun : worker.attempts) {
       if (begun.job == job && !begun.task.hasRange()) {
