@@ -16,7 +16,7 @@ import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.layout.Crossings;
-import org.deskfarm.core.jobs.schedule.Planner.Search;
+import org.deskfarm.core.jobs.schedule.TaskChooser.Search;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +111,7 @@ final class Dealer {
 
   private boolean mayGetWork(WorkerState worker) {
     for (JobExecution run : runs.values()) {
-      if (run.planner.mayHaveWorkFor(worker)) {
+      if (run.chooser.mayHaveWorkFor(worker)) {
         return true;
       }
     }
@@ -329,7 +329,7 @@ final class Dealer {
 
   /** Reduces wait for all of them, so no slot should wait for a slow leader between two. */
   private void queueReruns(List<WorkerState> workers, JobExecution run, long now) {
-    int depth = run.planner.rerunsPerSlot();
+    int depth = run.planner.urgent.rerunsPerSlot();
     if (depth > 1) {
       List<WorkerState> warm =
           workers.stream()
@@ -342,7 +342,7 @@ final class Dealer {
   /** A passing job waits at its input for the slots that are not worth taking back. */
   private void queueAtInput(List<WorkerState> workers, JobExecution run) {
     for (WorkerState worker : workers) {
-      if (!run.planner.yielding() && run.planner.prefers(worker)) {
+      if (!run.planner.yielding() && run.chooser.prefers(worker)) {
         List<Attempt> ending =
             worker.attempts.stream()
                 .filter(each -> each.job != run.job.id())
@@ -417,7 +417,7 @@ final class Dealer {
       if (rationed && (vainLooks >= VAIN_LOOKS_PER_TICK || !run.planner.crew.onDuty(worker))) {
         continue;
       }
-      TaskName task = run.mayOrder() ? run.planner.next(worker, search) : null;
+      TaskName task = run.mayOrder() ? run.chooser.next(worker, search) : null;
       vainLooks += rationed && task == null ? context.workers().size() : 0;
       if (task != null && run.mayStart(task)) {
         int perSplit =

@@ -57,7 +57,7 @@ final class Guests {
         }
       }
     }
-    hosts.sort(Comparator.comparing(worker -> !query.planner.prefers(worker)));
+    hosts.sort(Comparator.comparing(worker -> !query.chooser.prefers(worker)));
     int refusals = 0;
     for (int next = 0; next < hosts.size() && refusals < MOST_REFUSALS && query.hasWork(); next++) {
       refusals += dealer.deal(query, hosts.get(next)) ? 0 : 1;

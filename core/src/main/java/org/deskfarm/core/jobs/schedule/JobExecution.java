@@ -43,6 +43,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
 
   final LoggedJob job;
   final Planner planner;
+  final TaskChooser chooser;
   public final RunExchange exchange;
   final JobCommit commit;
   final JobStallDetector stallDetector;
@@ -86,6 +87,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     this.context = context;
     events = new JobEventLog(job.id());
     planner = new Planner(job, context, this);
+    chooser = new TaskChooser(job, context, planner);
     exchange = planner.exchange;
     ids = new AttemptIds(job, context);
     attempts = new RunningAttempts(job, context, planner, this::discarded, ids.voidWork::arose);
@@ -371,7 +373,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
         now);
     exchange.review(
         awaitsWokenPcs() || (!context.sessionManager.settled() && now - tickedAt >= PAUSE_MILLIS));
-    attempts.takeBackUnlessDone(planner.surplusLeases());
+    attempts.takeBackUnlessDone(chooser.surplusLeases());
     attempts.discardBegun(each -> each.replaces != 0 && exchange.recovered(each.replaces));
     attempts.discardBegun(each -> each.overtaken(now) || planner.reduces.isHeldUp(each));
     Set<TaskName> overlong = planner.sizer.overlong(attempts.all());

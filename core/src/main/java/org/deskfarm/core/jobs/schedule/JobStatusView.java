@@ -77,7 +77,7 @@ public final class JobStatusView {
         return "finished work is on PCs that are away, and is done again if none is back soon: "
             + named(holders);
       }
-      List<String> untried = run.planner.awaitedForLastTries();
+      List<String> untried = run.planner.urgent.awaitedForLastTries();
       if (!untried.isEmpty()) {
         return "a task keeps failing, and its last try waits up to 2 minutes for a PC that is busy:"
             + " "

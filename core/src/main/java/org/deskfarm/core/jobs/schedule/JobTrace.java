@@ -67,7 +67,9 @@ final class JobTrace {
 
   private String kind(Attempt attempt) {
     String task =
-        attempt.task.hasRange() ? "reduce" : planner.hasNoHolder(attempt.task) ? "rebuild" : "map";
+        attempt.task.hasRange()
+            ? "reduce"
+            : planner.rebuildLimit.rebuilds(attempt.task) ? "rebuild" : "map";
     return (attempt.replaces == 0 ? "" : "rerun ")
         + task
         + " "

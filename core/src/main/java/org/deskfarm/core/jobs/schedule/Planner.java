@@ -35,19 +35,11 @@ import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses which of one job's tasks a peer should run next. */
+/**
+ * What a leader knows of one job's remaining work, kept in step as attempts start and end. The
+ * {@link TaskChooser} picks from it.
+ */
 final class Planner {
-  /** What the scheduler is looking for; it tries them in this order. */
-  enum Search {
-    /** For a free slot: work that is urgent, or whose input is on the peer. */
-    LOCAL,
-    /** For a slot that found none: anything that would bring the end nearer. */
-    ANYWHERE,
-    /** For a peer that holds a lease, and so never has a free slot: what must go before that. */
-    URGENT,
-    /** For a busy peer: a map to lease, or a short reduce to queue. */
-    AHEAD
-  }
 
   /** A map this large was not sized for rebuilding, which reads up to 32 times as much. */
   private static final long UNREBUILT_BYTES = 600_000_000;
@@ -55,9 +47,7 @@ final class Planner {
   /** Input that crosses so soon costs far less than reading a parity group for each chunk. */
   private static final double QUICK_IMPORT_SECONDS = 0.25;
 
-  private static final long STILL_REBUILD_MILLIS = 5_000;
   private static final int SLIGHT_PART = 4;
-  private static final int MOST_RERUNS_PER_SLOT = 4;
 
   /** Splits that are looked up when a job begins; and in each tick, however busy. */
   private static final int FIRST_SURVEY = 5_000;
@@ -78,29 +68,28 @@ final class Planner {
   final MapSizer sizer;
   final JobCrew crew;
   final SmallJobRules small;
-
   final TaskClaims claims;
   final Doubts doubts;
   final MapLeases leases;
+  final SplitIndex index;
+  final Homes homes;
+  final Bands bands;
+  final RebuildLimit rebuildLimit;
+  final MapPlanner maps;
+  final ReducePlanner reduces;
+  final Backups backups;
+  final PeerBlocklist blocklist = new PeerBlocklist();
+  final FailureClassifier failures;
+  final TaskCosts costs;
+  final Speculator speculator;
+  final AttemptQuota quota;
+  final UrgentTasks urgent;
 
   private final LoggedJob job;
   private final SchedulerContext context;
-  private final SplitIndex index;
-  private final Homes homes;
-  private final Bands bands;
   private final Crossings crossings;
   private final LayoutPlanner layouts;
-  private final RebuildLimit rebuildLimit;
-  private final MapPlanner maps;
-  final ReducePlanner reduces;
   private final Paces<WorkerState> paces = new Paces<>();
-  final Backups backups;
-  private final PeerBlocklist blocklist = new PeerBlocklist();
-  final FailureClassifier failures;
-  private final TaskCosts costs;
-  private final Speculator speculator;
-  private final AttemptQuota quota;
-  private final VainLooks vainLooks = new VainLooks();
   private final long startedAt;
   private Backlog backlog;
   private long progressedAt;
@@ -147,6 +136,7 @@ final class Planner {
     reduces =
         new ReducePlanner(job, context, homes, merges, sizes, costs, speculator, crossings, paces);
     backups = new Backups(job, context, bands, crossings, costs, speculator);
+    urgent = new UrgentTasks(job, context, this);
     startedAt = context.now();
     progressedAt = startedAt;
   }
@@ -161,6 +151,15 @@ final class Planner {
     return layouts.awaitsWokenPcs(shuffleBytes)
         ? null
         : layouts.plan(sampler.boundaries(), shuffleBytes);
+  }
+
+  Backlog backlog() {
+    return backlog;
+  }
+
+  /** Since a task last succeeded. */
+  long lullMillis() {
+    return context.now() - progressedAt;
   }
 
   boolean awaitsWokenPcs() {
@@ -240,28 +239,18 @@ final class Planner {
     return crossings.seconds((double) bytes / Replication.COPIES) > PROMPT_CROSSING_SECONDS;
   }
 
-  /** False if {@link #next} is sure to find nothing, for any peer. */
+  /** False if {@link TaskChooser#next} is sure to find nothing, for any peer. */
   boolean hasWork() {
     return job.shuffle.laidOut()
         ? !backlog.isEmpty()
-            || !claims.retries.isEmpty()
-            || !claims.reruns.isEmpty()
+            || hasUrgentWork()
             || backups.count() > 0
-            || purity.hasWork()
             || (reducing() && !job.winners.complete())
         : sampler.hasWork();
   }
 
-  /** How many tasks a slot may have at once, while more lost maps are due than there are slots. */
-  int rerunsPerSlot() {
-    return !mapsAreShort()
-        ? 1
-        : Math.min(
-            MOST_RERUNS_PER_SLOT, 1 + 2 * claims.reruns.size() / Math.max(1, context.slots()));
-  }
-
   boolean hasUrgentWork() {
-    return !claims.retries.isEmpty() || !claims.reruns.isEmpty() || purity.hasWork();
+    return urgent.any() || purity.hasWork();
   }
 
   /** Whether a map is waiting to start. */
@@ -312,99 +301,11 @@ final class Planner {
     return anyBandMapped && backlog.isEmpty() && !exchange.awaitsWokenPcs();
   }
 
-  @Nullable TaskName next(WorkerState worker, Search search) {
-    long now = context.now();
-    if (blocklist.barred(worker.name(), now)) {
-      return null;
-    } else if (!crew.onDuty(worker)) {
-      return search == Search.LOCAL && job.shuffle.laidOut() ? forReserve(worker) : null;
-    } else if (!job.shuffle.laidOut()) {
-      return search == Search.AHEAD || search == Search.URGENT
-          ? null
-          : sampler.next(worker, backlog, search == Search.LOCAL);
-    }
-    if (search == Search.LOCAL || search == Search.URGENT) {
-      TaskName urgent = urgent(worker, _ -> true);
-      if (urgent == null && crew.trusted(worker.name(), now)) {
-        urgent = purity.next(worker);
-      }
-      if (urgent != null || search == Search.URGENT) {
-        return urgent;
-      }
-    }
-    if (search == Search.AHEAD && !reducing()) {
-      return forLease(worker, now);
-    } else if (leases.heldBy(worker)
-        && leases.countOf(worker) + worker.load(now) >= worker.slots()) {
-      return null;
-    }
-    // Reduces may be waiting for the very maps that are pending or late, so they keep neither out.
-    if (search == Search.ANYWHERE && reducing() && crew.trusted(worker.name(), now)) {
-      TaskName map = backup(worker, late -> !late.task.hasRange());
-      if (map != null) {
-        return map;
-      }
-    }
-    if (quota.isFilled(worker, reducing()) || !crew.trusted(worker.name(), now)) {
-      return null;
-    }
-    if (search == Search.ANYWHERE && quota.portIsBusy(worker, reducing())) {
-      return null;
-    }
-    TaskName task =
-        reducing() ? reduce(worker, search, now - progressedAt) : map(worker, search, now);
-    if (task != null || search != Search.ANYWHERE) {
-      return task;
-    }
-    task = backup(worker, this::holdsJobUp);
-    // A zone whose band is mapped, and that can't help with the others, needn't wait for them.
-    return task == null
-            && !reducing()
-            && isMapped(bands.of(worker))
-            && !quota.isFilled(worker, true)
-        ? reduce(worker, Search.LOCAL, 0)
-        : task;
-  }
-
-  private @Nullable TaskName reduce(WorkerState worker, Search search, long lullMillis) {
-    return !job.kept.hasBase() && !reduces.areQueued() && quota.hasEnoughLongReduces(worker)
-        ? null
-        : reduces.next(worker, search, lullMillis);
-  }
-
-  private @Nullable TaskName forLease(WorkerState worker, long now) {
-    return leases.wantsMore(worker, pendingPerSlot(worker))
-            && crew.trusted(worker.name(), now)
-            && !quota.isBehindWithStoring(worker)
-        ? map(worker, Search.AHEAD, now)
-        : null;
-  }
-
-  /** The weight of the pending maps for each slot of the peer's zone. */
-  private double pendingPerSlot(WorkerState worker) {
-    int own = bands.of(worker);
-    double least = Double.POSITIVE_INFINITY;
-    for (int mask = own == 0 ? bands.all() : own; mask != 0; mask &= mask - 1) {
-      int band = Integer.numberOfTrailingZeros(mask);
-      least = Math.min(least, (double) backlog.pendingWeight(band) / bands.slots(band));
-    }
-    return least;
-  }
-
-  /** Whether the map's input must be rebuilt from parity. */
-  boolean hasNoHolder(TaskName map) {
-    return rebuildLimit.rebuilds(map);
-  }
-
   /** Whether nobody has any part of this map. */
   boolean isPending(TaskName map) {
     int mask = job.shuffle.bandsOf(map);
     return !map.hasRange()
         && map.getSplitsList().stream().allMatch(split -> (backlog.pending(split) & mask) == mask);
-  }
-
-  List<Attempt> surplusLeases() {
-    return leases.surplus(this::pendingPerSlot);
   }
 
   /**
@@ -424,63 +325,12 @@ final class Planner {
     return quota.window(map);
   }
 
-  private boolean isMapped(int mask) {
-    return !job.kept.hasBase() && Tasks.bands(mask).anyMatch(job.winners::mapsComplete);
-  }
-
-  /**
-   * Slots idle behind a full link. A sleeper's map would be fetched across it, though it will soon
-   * be back in the backlog.
-   */
-  private boolean holdsJobUp(Attempt late) {
-    return !maps.farFromItsEnd() || late.stuck(context.now());
-  }
-
   /**
    * Whether the job is soon gone, or wants so few slots that it can have them between another's
    * maps.
    */
   boolean slight(int demand) {
     return small.passing() || SLIGHT_PART * ((long) demand + waitingTasks()) <= context.slots();
-  }
-
-  /** Whether this is a passing job, and some of its next tasks' input is on the peer. */
-  boolean prefers(WorkerState worker) {
-    return small.passing()
-        && crew.onDuty(worker)
-        && (backlog.isEmpty() ? homes.isHome(worker) : index.anyNear(worker));
-  }
-
-  /** False if {@link #next} is sure to find nothing that this peer has room for. */
-  boolean mayHaveWorkFor(WorkerState worker) {
-    return (crew.onDuty(worker)
-            || reducing()
-            || backups.count() > 0
-            || blocklist.anyFailure()
-            || purity.anyFailure())
-        && (leases.measured(worker)
-            || (reducing() && reduces.areQueued())
-            || worker.load(context.now()) < rerunsPerSlot() * worker.slots()
-            || prefers(worker));
-  }
-
-  /** Only what it has gathered, and what needs another peer than those on duty. */
-  private @Nullable TaskName forReserve(WorkerState worker) {
-    TaskName task = blocklist.anyFailure() ? urgent(worker, costs::hasFailed) : null;
-    if (task != null || !crew.trusted(worker.name(), context.now())) {
-      return task;
-    }
-    task = purity.anyFailure() ? purity.next(worker) : null;
-    task = task == null && reducing() ? reduces.next(worker, Search.LOCAL, 0) : task;
-    String zone = zoneOf(worker);
-    return task != null
-        ? task
-        : backup(
-            worker,
-            late ->
-                zoneOf(late.worker).equals(zone)
-                    && crew.onDuty(late.worker)
-                    && bands.slots(zone) <= late.worker.slots());
   }
 
   /** An {@code adopted} attempt was started by an earlier leader. */
@@ -587,23 +437,10 @@ final class Planner {
 
   /** If the input is there for others, this peer can't get it, and would only fail again. */
   void gaveUp(Attempt attempt) {
-    if (runnable(attempt.task)) {
+    if (urgent.runnable(attempt.task)) {
       blocklist.gaveUp(Tasks.key(attempt.task), attempt.worker.name());
       claims.retry(attempt);
     }
-  }
-
-  /** The busy PCs that some task waits for, because a failure on any other would end the job. */
-  List<String> awaitedForLastTries() {
-    return claims.retries.stream()
-        .filter(costs::hasWaitedAWhile)
-        .limit(1)
-        .flatMap(
-            task ->
-                context.eligible.of(job).stream()
-                    .flatMap(worker -> costs.awaitedForLastTry(worker, task).stream()))
-        .distinct()
-        .toList();
   }
 
   /** It stood still, so other peers are offered its task first. */
@@ -660,69 +497,7 @@ final class Planner {
     return new Stranded(stranded, more);
   }
 
-  private @Nullable TaskName urgent(WorkerState worker, Predicate<TaskName> wanted) {
-    if (claims.reruns.isEmpty() && claims.retries.isEmpty()) {
-      return null;
-    }
-    return claims
-        .urgent()
-        .filter(
-            task ->
-                claims.retries.contains(task)
-                    ? rebuildLimit.admits(task)
-                    : rebuildLimit.admitsRerun(task))
-        .filter(task -> wanted.test(task) && isFor(worker, task) && runnable(task))
-        .findFirst()
-        .orElse(null);
-  }
-
-  private boolean isFor(WorkerState worker, TaskName urgent) {
-    String ruledOut = doubts.ruledOut(urgent);
-    return ruledOut == null ? costs.cheapest(worker, urgent) : !ruledOut.equals(worker.name());
-  }
-
-  private boolean runnable(TaskName task) {
-    return task.getSplitsList().stream().allMatch(index::readable)
-        && !job.winners.awaitsSegments(task);
-  }
-
   private long bytes(Attempt attempt) {
     return attempt.task.hasRange() ? sizes.bytes(attempt.task.getRange()) : attempt.weight;
-  }
-
-  private @Nullable TaskName map(WorkerState worker, Search search, long now) {
-    return switch (search) {
-      case LOCAL, AHEAD, URGENT ->
-          vainLooks.unlessResting(
-              worker, backlog.size(), context.slots(), now, () -> maps.local(worker, backlog));
-      case ANYWHERE ->
-          small.waitsForHolders()
-              ? null
-              : maps.remote(
-                  worker,
-                  backlog,
-                  Math.max(speculator.maps.meanMillis(), now - progressedAt) / 1000.0);
-    };
-  }
-
-  /** A second rebuild would only slow the first down, unless that is getting nowhere. */
-  private boolean mayDouble(Attempt late) {
-    long now = context.now();
-    return !rebuildLimit.rebuilds(late.task)
-        || (rebuildLimit.hasRoom()
-            && (late.worker.session.late(now) || late.stillMillis(now) > STILL_REBUILD_MILLIS));
-  }
-
-  private @Nullable TaskName backup(WorkerState worker, Predicate<Attempt> wanted) {
-    return backups.next(
-        worker,
-        late ->
-            wanted.test(late)
-                && (!late.task.hasRange() || reduces.mayHelp(worker, context.now() - progressedAt))
-                && !worker.name().equals(doubts.ruledOut(late.task))
-                && mayDouble(late)
-                && (late.replaces != 0 || job.winners.open(late.task))
-                && (!claims.contested(late.task) || backups.unbacked(late.task)),
-        this::runnable);
   }
 }

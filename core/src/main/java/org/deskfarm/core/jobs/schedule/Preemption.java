@@ -120,7 +120,7 @@ final class Preemption {
             .collect(
                 Collectors.partitioningBy(
                     each ->
-                        each.lostMillis <= most && claimant.planner.prefers(each.attempt.worker)));
+                        each.lostMillis <= most && claimant.chooser.prefers(each.attempt.worker)));
     return Stream.of(true, false).map(preferred::get).flatMap(List::stream).toList();
   }
 

@@ -143,12 +143,12 @@ final class ReducePlanner {
   }
 
   /** {@code lullMillis} is how long ago the last task succeeded. */
-  @Nullable TaskName next(WorkerState worker, Planner.Search search, long lullMillis) {
+  @Nullable TaskName next(WorkerState worker, TaskChooser.Search search, long lullMillis) {
     // A merge's input comes with its order, so any warm worker will do.
     boolean suits =
-        search == Planner.Search.LOCAL
+        search == TaskChooser.Search.LOCAL
             ? costs.hasRun(worker, true)
-            : search == Planner.Search.ANYWHERE && !costs.warmerIdle(worker, true);
+            : search == TaskChooser.Search.ANYWHERE && !costs.warmerIdle(worker, true);
     TaskName merge = suits ? merges.next(range -> !homes.claimed(range)) : null;
     if (merge != null) {
       return merge;
