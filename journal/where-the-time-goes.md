@@ -307,3 +307,8 @@ A change to repair shifted the simulator's random draws, and two tests of `job e
 
 - A PC twice as slow was reported as 1.42 times. The quartile of its last 15 tasks was too noisy, so it now keeps 64.
 - Absent PCs were blamed for the whole of a job's last wait for slots, though a job of several waves would have had a last wave on more PCs too. That was a known bug, and is closed.
+
+## The Fleet: Spark's settings, and a storm's designs side by side
+
+**The questions, written before the run:** which settings make Spark quickest at this size, and what does it wait for? Which of the designs for storms gain on 1,000 real peers?
+The model and one machine have both misjudged storms. The same machines then give this release's final figures beside 0.5.0, with 40 more for Load.
