@@ -194,6 +194,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [Timing the rebuild](timing-the-rebuild.md) against the first release: cold crossings, and what a hop costs
 - [The peers' cycles](peer-cycles.md): fewer wake-ups, wins in batches, and pieces in memory
 - [Benchmarks of the first release](earlier-benchmarks.md)
+- [Earlier results, from 0.2.0 on](earlier-results.md)
 - [Winning back the engine's cycles](engine-cycles.md): nine small gains, and what the checks still cost
 - [The reduce's cycles](reduce-cycles.md): output without text, ties, and the checks' share
 - [The Open target](open-target.md): a flat profile, fewer tiny maps, and a slowdown after a put

@@ -33,7 +33,7 @@ and its parity 12 s more, for 14.4 CPU s/GB. HDFS took 6.9 s and 7.6. The Parque
 | Any | Maps re-run while a copy was in reach | 0 | The beds can't tell; [the simulator](../docs/simulator.md) and [the outside audit](../CONTRIBUTING.md#longer-tests) found none | Met there |
 | Any | Copies' worth on disk, also after each storm | 6 | 5.5; 5.98 at most | Met |
 | Any | [Leader lost to the next commit](seat-rules.md#measurements) | 3 s | 1.8 s at worst on 12 peers; 2.6 s on 4,000 | Met |
-| Any | [An idle peer](../docs/owners.md#an-idle-peer): memory, CPU | 80 MB, 0.5% | 75 to 117 MB; 0.3 to 1.4% | **Missed** |
+| Any | [An idle peer](earlier-results.md#an-idle-peer): memory, CPU | 80 MB, 0.5% | 75 to 117 MB; 0.3 to 1.4% | **Missed** |
 
 ## Open
 

@@ -32,7 +32,7 @@ On 320 peers that share 64 cores, three calm jobs took 77, 71 and 73 s, where th
 | A new leader found a stated 1.6 Gb/s "full" at 47 and at 29 Mb/s, and reduces waited 15 to 20 s for their pieces | A report with no round trip within the floor counted as one of 0 ms, and a new leader knows no peak | It is compared with the other peers'. A queue beside under 60% of the best rate is ignored, and a stated speed stands for three windows (`8c72956`) |
 
 With the first two changes and the first part of the third, warm jobs took 33.5 and 42.6 s. Before the second of those, the trunk was again taken for full, by three witnesses as the output was written,
-so that job mapped nearly everything twice. The rest of the third change is for that. [The manual](../docs/fleet.md) has the runs with all of them.
+so that job mapped nearly everything twice. The rest of the third change is for that. [The earlier results](earlier-results.md#the-fleet) have the runs with all of them.
 
 ## What to do differently
 

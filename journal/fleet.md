@@ -2,7 +2,7 @@
 
 Nothing larger than 24 real peers had run. Each bottleneck below was found by a profile or a log, first with 200
 peers on one 32-core machine that others were also loading, and then on two-core virtual machines with ten peers each.
-[The Fleet](../docs/fleet.md) has the current figures.
+[The results](../docs/results.md) have the current figures.
 
 ## Every PC connected to every other
 
@@ -100,7 +100,7 @@ output, the attempts in each stage, each fetch's length and the repairs by kind.
 | The same | Early | 76 | | 0 | 278 | 70 |
 | Also a busy leader that isn't paused; the leader killed at 3.5 s | Early | 96 | | 1 | 291 | 70 |
 | Also three present copies of map output (dropped) | Mid | 110 | 33 | 0 | 659 | 132 |
-| `fb986b8` | All | [In the manual](../docs/fleet.md) | | | | |
+| `fb986b8` | All | [With the earlier results](earlier-results.md#the-fleet) | | | | |
 
 Every row that committed was checked and right, except the 110 s one, whose peers were stopped while it was read. Nothing is known of the first row's check.
 

@@ -135,7 +135,7 @@ and to audit the maps as they complete. That would move the last check away from
 ## In detail
 
 `--full-size` runs the product's coordinator and the peers' deciding code in virtual time, after three days of the coarse model, which a large office plays on a sample of its PCs.
-Bytes are flows that share cores, disks and links, at the costs measured on [Desks](../docs/desks.md). Each of the ten busiest keys has 0.1% of the rows.
+Bytes are flows that share cores, disks and links, at the costs measured on [Desks](earlier-results.md#desks). Each of the ten busiest keys has 0.1% of the rows.
 The PCs keep tags, and two in three of those that leave fall silent. In a `--trace`, `sleep`, `cut` and `wipe` are silent. The clock is the client's.
 Every 30 s a line says what the attempts wait for, and how busy the links and the leader are. It leaves out:
 

@@ -58,7 +58,7 @@ In the coarse office model, 80 nights with kept state took a median of 129 s, an
 |---|---|---|---|
 | `bench/nights --gb 0.2 --peers 8 --slots 1` | Thirty nights of changes, departures and failovers | Every answer was DuckDB's | |
 | `bench/next-night --gb 0.2 --peers 3 --slots 1 --nights 2` | 1% new rows, warm, on a busy machine | 0.32 s; a full run 0.65 s; Spark with a table of claims 2.8 s | 2.5 times, at 8 GB: **not run** |
-| [Desks](../docs/desks.md#results) | 384 GB on 64 machines, in the Evening | 8.7 times as fast as a full run; the first run takes 1.17 of one | 3; 1.3 |
+| [Desks](earlier-results.md#desks) | 384 GB on 64 machines, in the Evening | 8.7 times as fast as a full run; the first run takes 1.17 of one | 3; 1.3 |
 | `deskfarm sim --full-size --incremental` | 4,000 PCs and 60 TB, one seed, in release 0.3.0 | 125 s, **4.3 times** as fast as a full run; the first run takes 1.26 of one | 5; 1.3 |
 | `deskfarm sim --incremental` | The office model, stopped after 80 nights | A median of 129 s, and 246 at worst; 567 without it | |
 

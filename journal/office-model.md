@@ -70,7 +70,7 @@ each kind of machine sets `--core-speed`; the model and its prices were fixed be
 | | Two floors, warm | 7.7 | 6.8 | -12% |
 | | Two floors, after its put; restarted | 11.7; 13.3 | 8.1; 9.5 | **-31%**; **-28%** |
 | | Two floors, nine storms: the median | 44.0 | 34.7 | -21%; single seeds **-51%** to **+79%** |
-| [Fleet](../docs/fleet.md) of 100, warm | 100 peers, cold | 53.4 | 64.8 | +21% |
+| [Fleet](earlier-results.md#the-fleet) of 100, warm | 100 peers, cold | 53.4 | 64.8 | +21% |
 | | 300 peers, warm; cold | 35.9; 64.8 | 30.8; 64.8 | -14%; 0% |
 | | 1,000 peers, warm; cold | 39.0; 61.4 | 32.0; 67.5 | -18%; +10% |
 | | 1,000 peers in storms: early; mid (two runs); late | 118.8; 76.0; 70.4 | 98.4; 62.3; 59.9 | -17%; -18%; -15% |

@@ -1,6 +1,6 @@
 # The Open target, and why it is missed
 
-The target is 3.5 times warm Spark, and 6 times cold. [The figures](../docs/benchmarks.md#open) are 2.5 and 5.2.
+The target is 3.5 times warm Spark, and 6 times cold. [The figures](earlier-results.md#open) are 2.5 and 5.2.
 
 ## Roofline and profile
 
@@ -140,5 +140,5 @@ parity 13 more; HDFS's took 12.2.
 
 ## 0.4.0 gained nothing here
 
-[In turn with 0.3.0](../docs/benchmarks.md#open), its cold job was level, and its warm one 6 to 9% slower in all three pairs, on 6 to 14% more CPU. What halved the Fleet's time was sharing cores and a cheaper leader.
+[In turn with 0.3.0](earlier-results.md#open), its cold job was level, and its warm one 6 to 9% slower in all three pairs, on 6 to 14% more CPU. What halved the Fleet's time was sharing cores and a cheaper leader.
 Twelve peers with their own cores need neither. The first map ends about 0.2 s later than it did, in two pairs of three. We did not find out why.

@@ -117,7 +117,7 @@ power supplies, but not with logind itself, a graphical desktop or a real batter
 Exit status 0 means that the owner is away, and 1 that the PC is in use. Any other status, or no answer
 in 1 s, is unknown. The line is split into words, with quotes to keep one together, and is never given
 to a shell. Double each backslash, as everywhere in the file. It runs under the peer's account, every 0.4 to 2 s,
-which [costs more](../docs/owners.md#an-idle-peer) than asking the system does.
+which [costs more](earlier-results.md#an-idle-peer) than asking the system does.
 
 ### Sleep
 

@@ -30,6 +30,6 @@ have let a trickle of traffic beside someone else's queue set the speed, which i
 
 On the Desks bed, whose trunk carries 40 MB/s each way, the job that maps once kept one direction at 37 to 40 MB/s, headers included, for 130 s.
 It had one false departure, after 1.8 s of silence. Its cause was not found. The leader now waits six times as long as the latest live peer has lately
-been late, up to 6 s, in place of a fixed 1.5 s. [The bed's page](../docs/desks.md) has the counts since.
+been late, up to 6 s, in place of a fixed 1.5 s. [The bed's results](earlier-results.md#desks) have the counts since.
 
 The scheduler also bounds the output that waits to cross, to about two maps' time of the trunk. What waits on a PC is lost with it, and the slots can map their own band meanwhile.

@@ -46,7 +46,7 @@ So keep what is read every night as CSV.
 ## Beside CSV
 
 On 1 GB of claims the warm risk job took 0.6 to 0.9 s from CSV, and 1.9 to 3.5 s from Parquet
-(three runs, three local peers, a shared 32-core machine). That leaves out the [second decoding](../docs/bad-memory.md#what-is-checked), which checks the first.
+(three runs, three local peers, a shared 32-core machine). That leaves out the [second decoding](../docs/bad-memory.md), which checks the first.
 
 ## How values are spelled
 

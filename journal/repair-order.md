@@ -33,7 +33,7 @@ protection, a flag that put some objects in front, and an output's wait of up to
 
 Then an output stopped getting two copies on each floor. It is written three times on its reducer's floor, so that took two more copies and a trim:
 1.1 TB a night. Two on each floor serve the maps, and an output is seldom mapped. The coarse job moved to both floors in the same change, so
-[the manual's figures](../docs/office-model.md#results) don't show its share. What remains in `any`, from four days of a quarter-size office: 6.1 TB of rescues before the job, 3.9 of parity
+[the manual's figures](earlier-results.md#a-hundred-simulated-nights) don't show its share. What remains in `any`, from four days of a quarter-size office: 6.1 TB of rescues before the job, 3.9 of parity
 and 1.1 of fourth copies for the output, and about 1.2 of the job's own rebuilds.
 
 Still copied though nobody may read it: old history when the job reads only the newest (`sim --reads`), and map output whose reducers have all gathered it.

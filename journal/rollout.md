@@ -40,7 +40,7 @@ Wine is no witness for NTFS, so we also read the code against Windows's rules.
 |---|---|
 | The package, founding, joining, the risk job, a job compiled against the API jar, and draining | Run by `PackageIT`, with five peers on different loopback addresses of one Linux machine |
 | This page's Linux steps, with the unit and its account; the risk job while owners came and went; a reboot; an upgrade; an outside Maven project | Run once, outside the tests, on six Debian 12 containers on one machine, each with its own systemd, address and root folder. [The journal](rollout.md) has the figures. |
-| Separate physical machines | Not run. Virtual ones ran [the Fleet](../docs/fleet.md). Seven ran this page's steps without systemd, [with owners, power cuts and an upgrade](outside-audit.md#runs-on-seven-machines). Nine ran up to 108 peers [through power cuts, partitions and replaced machines](outside-audit.md#its-runs-on-ten-machines) |
+| Separate physical machines | Not run. Virtual ones ran [the Fleet](earlier-results.md#the-fleet). Seven ran this page's steps without systemd, [with owners, power cuts and an upgrade](outside-audit.md#runs-on-seven-machines). Nine ran up to 108 peers [through power cuts, partitions and replaced machines](outside-audit.md#its-runs-on-ten-machines) |
 
 ## Finer rules and figures
 
@@ -119,8 +119,8 @@ leader although the seats are running, check that its PC can resolve their names
 |---|---|---|
 | `--desktop` or `--laptop` | Only a desktop may hold a [seat](../docs/coordinator.md), and with it every file's key. To change it, [revoke and join again](#day-to-day). It needs a token made with `--seats`. | required |
 | `--unconfined` | In place of those: like a laptop, but it runs jobs that can read its key. Without it, a PC that can't confine jobs only stores. | |
-| `--witness` | In place of those: it only holds a seat, so that [either floor may go dark](../docs/dark-floor.md). It needs no other option. | |
-| `--site`, `--floor`, `--switch` | Copies and seats are spread over these. Only an office in [several buildings](../docs/places.md) needs sites | from [its subnet](../docs/policy.md#subnets) |
+| `--witness` | In place of those: it only holds a seat, so that [either floor may go dark](../docs/places.md#a-floor-or-a-site-goes-dark). It needs no other option. | |
+| `--site`, `--floor`, `--switch` | Copies and seats are spread over these. Only an office in [several buildings](../docs/places.md) needs sites | from [its subnet](../docs/places.md#subnets) |
 | `--disk SIZE` | The most that it stores. It also leaves 10 GB of the disk free. | required |
 | `--name` | Unique in the cluster | its host name |
 | `--host` | Where others reach it: a DNS name, or an address that never changes | its present address |

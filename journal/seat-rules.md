@@ -252,7 +252,7 @@ Changes and reads need a majority of the seats. Without one everything waits, an
 
 - A standby replaces a seat that leaves, is silent for 0.45 s (up to 2.1 s under load), [can't be called](../docs/store.md#a-pc-that-cant-be-called), or hasn't finished a sync for 10 s.
   While no standby is ready, such seats are given up, down to five, so that the rest stay a majority.
-- New members are spread over machines, then [sites](../docs/places.md#a-dark-or-cut-off-site) if there are three, then floors, then switches, and PCs that tend to stay come first.
+- New members are spread over machines, then [sites](../docs/places.md#a-floor-or-a-site-goes-dark) if there are three, then floors, then switches, and PCs that tend to stay come first.
 - A former member erases its log, unless it is leaving and fewer than three other PCs have the catalogue. A PC whose disk takes no writes is not made a member.
 
 People who leave one after another stop nothing. Losing a majority at one instant does, until enough of those PCs return.

@@ -86,7 +86,7 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | `sync`: a cut bare tar, or cut UTF-16 with no mark | no bug | Read. Unless `--encoding` is given, neither is text, and jobs refuse both whole or cut. With it, the text is judged as any other. [The manual](../docs/sync.md#bad-files) lists what is checked |
 | `sync`: S3's redirections, China and virtual hosts | no bug | Read. Each fails loudly, and `AWS_ENDPOINT_URL` reaches any server that takes paths; [the manual](../docs/sync.md#s3) |
 | The nightly script, run for a day before the latest seven, removes that result | no bug | Read. It fetches the CSV first, and keeps seven dates, as [it says](../docs/nightly.md) |
-| `NoQuorum` is silent if a leader answers one minute in five | no bug | Read. It is for five minutes with no answer; [the manual](../docs/alerts.md) |
+| `NoQuorum` is silent if a leader answers one minute in five | no bug | Read. It is for five minutes with no answer; [the manual](../docs/monitoring.md#alerts) |
 | `ChunksOutOfReach` fires across a gap in the samples | no bug | Read. Every sample of those 14 hours showed unreadable files, and other rules fire for the gap |
 | Litter: `/.schemas-…` after a killed client | no bug | Read. It holds no rows and is hidden from jobs; [the manual](../docs/types.md#files-that-have-no-schema-yet) |
 | Litter: a killed container's shared memory | no fix possible | Read. From another namespace, [a dead owner looks like a live one](bugs/removed_pieces_fail_every_attempt.md). A restart frees it |
@@ -95,7 +95,7 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | A query runs again without end if its answer is out of reach | fixed | Run. [The page](bugs/query_runs_again_without_end.md) |
 | `POST /sql` gives 400 for an answer that a recovery lost | fixed | Read, and no test. The same page |
 | A backup's message if a folder can't be synced | fixed | Run. [The page](bugs/unsyncable_backup_folder_is_not_named.md) |
-| `list_zip` with NULL | fixed | Read: `QueryPlannerTest.rareFormsAnswerAsInDuckDb`; [the page](bugs/list_zip_of_null_fails.md) |
+| `list_zip` with NULL | fixed | Read: `QueryPlannerTest.rareFormsAnswerAsInDuckDb` |
 | `DivisibleGroups` with a random map that runs again | no bug | Run, in the simulator: `BusyKeysTest.aMergeOfSummariesThatWerePutOutIsDoneAgain`. The commit compares each merge's digest with its segments' winners |
 | Two jobs in `LastingMemory.free` | fixed | Run. [The page](bugs/idle_worker_deletes_anothers_shared_memory.md) |
 | `map` fails on a seed of the caller's own class | fixed | Run. [The page](bugs/map_fails_on_own_seed_class.md) |

@@ -40,7 +40,7 @@ A model, as fixer, went through the finds and leads on readers. "Run" and "Read"
 | R's row names under the name of a key | open | Run: `HeadersTest`. No new idea; [the page](bugs/r_row_names_shift_columns.md) |
 | A lone record named `Total` is refused | open | Run: `MisjudgedTotalsTest`. No new idea; [the page](bugs/lone_record_named_total_is_refused.md) |
 | A last row `Tail,,`, and a first row `,2019,2021` above years, are refused | no bug | Run. Each may be a record or not, and the refusal names the option |
-| Small tables of words need `--has-header` | no bug | Read. Both readings fit; [the manual](../docs/input-files.md#headers) |
+| Small tables of words need `--has-header` | no bug | Read. Both readings fit; [the manual](../docs/input-files.md#csv) |
 | `(212)` is negative, `1:20` a time, and `250.0` equals `250.00` | no bug | Read. Those are [the manual's spellings](../docs/input-files.md#numbers-and-dates), and `--types` keeps codes |
 | A `TIMETZ` in Parquet is a `TIME` | no bug | Run. The file has only the time in UTC; [the manual](../docs/input-files.md#parquet) |
 | A query compares an empty output's column with a number, and is refused | no bug | Run. A column with no values is text, as in DuckDB; [the manual](../docs/types.md#types) |
@@ -55,15 +55,15 @@ A model, as fixer, went through the finds and leads on readers. "Run" and "Read"
 | Amounts padded past 20 decimals are doubles | fixed | Run. [The page](bugs/padded_amounts_become_doubles.md) |
 | One `MAR-1003` or `10/2024` puts keys in doubt | fixed | Run. [The page](bugs/claim_numbers_taken_for_dates.md) |
 | `+2500`, `EUR950.00`, `A$950.00`, `950 CR`, and amounts beside `#DIV/0!` sort as text | fixed | Run. [The page](bugs/signed_and_joined_amounts_sort_as_text.md) |
-| A column wholly of values like `+950`, or like `EUR950`, sorts as text | no fix possible | Run. Dialling codes and policy numbers have those bytes; [the page](bugs/amounts_spelled_as_codes_sort_as_text.md), with its `@KnownBug` test, and [the manual](../docs/types.md#doubtful-columns) |
+| A column wholly of values like `+950`, or like `EUR950`, sorts as text | no fix possible | Run. Dialling codes and policy numbers have those bytes; [the page](bugs/amounts_spelled_as_codes_sort_as_text.md), with its `@KnownBug` test, and [the manual](../docs/types.md#ambiguous-columns) |
 | `2DR`, `20Ft` and `+1876` put codes in doubt | fixed | Run. [The page](bugs/door_counts_taken_for_amounts.md) |
 | `EUR950` outweighs `EUR1200.50`, and `9/2024` outweighs `10/2024` | fixed | Run. [The page](bugs/outweighed_amounts_and_months_sort_as_text.md) |
 | `Issue Age,1,2,3,4,5` above small counts is refused | fixed | Run. [The page](bugs/long_series_above_small_counts_is_refused.md) |
-| `accident_year,1` is refused | no fix possible | Run: `HeadersTest`. The record `prior_year,1` differs only in meaning, and would be lost in silence. The refusal names `--has-header`; [the manual](../docs/input-files.md#headers) |
+| `accident_year,1` is refused | no fix possible | Run: `HeadersTest`. The record `prior_year,1` differs only in meaning, and would be lost in silence. The refusal names `--has-header`; [the manual](../docs/input-files.md#csv) |
 | `farm.map` drops a frame's class, an index's `freq` and Arrow's types | fixed | Run. [The page](bugs/map_changes_frames.md) |
 | A `singledispatch` function can't travel | fixed | Run. [The page](bugs/dispatching_function_cannot_travel.md) |
 | A product of several large amounts overflows | open | Run. No time; [the page](bugs/product_of_large_amounts_overflows.md) |
 | A co-insurer's first share of 50% is taken for a total | no fix possible | Run: it takes five more rows and long amounts. A total under the group's name has the same figures, and would be counted twice. The refusal names `--allow totals`; [the manual](../docs/input-files.md#totals) |
 | `--null=-999` leaves `-999.00` | no bug | Run. The option names a word, for every column. By value, `--null 99` for an age would also empty a premium of `99.00`; [the manual](../docs/types.md#missing-values) |
-| `GROUP BY` is refused on ICD-9 or NACE codes | no fix possible | Run. `250.0` and `250.00` are two codes, but one amount. The refusal names `--types`; [the manual](../docs/types.md#doubtful-columns) |
+| `GROUP BY` is refused on ICD-9 or NACE codes | no fix possible | Run. `250.0` and `250.00` are two codes, but one amount. The refusal names `--types`; [the manual](../docs/types.md#ambiguous-columns) |
 | A `UNION` with a month whose amounts are all the word `NULL` sorts as text | no bug | Run. That table has only words, and the statement joins text to numbers, which gives text in DuckDB too; [the manual](../docs/types.md#missing-values) |

@@ -51,9 +51,9 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | `confined_job_can_signal_peer` | no fix possible | Read. Landlock has no rule for signals before Linux 6.12, and jobs have the peer's account. [The manual](../docs/security.md#what-is-not-protected) says so again |
 | `seat_log_in_clear` | no fix possible | Read. A key on the same disk protects nothing, so only the site can give one. [The manual](../docs/stolen-pc.md) |
 | `unconfined_job_reads_pc_key`, `peers_are_believed`, `requests_not_rationed`, `disks_show_shipped_files` | no bug | Read. They are the bounds of whom an office trusts, in [the manual](../docs/security.md#what-is-not-protected) and [its page on theft](../docs/stolen-pc.md#3-judge-what-the-thief-can-read). No cure was tried |
-| `old_data_world_readable` | no bug | Read. Closing it at an upgrade would stop every reader. [One command closes it](../docs/sharing.md#data-from-030-and-before) |
+| `old_data_world_readable` | no bug | Read. Closing it at an upgrade would stop every reader. [One command closes it](../docs/upgrades.md#data-from-earlier-releases) |
 | `purge_leaves_traces` | no bug | Read. Outputs, snapshots and backups are other files, and a PC that is off can't delete. [The list](../docs/commands.md#rm-and-trash) |
-| `recovery_undoes_unshare` | no fix possible | Read. With every catalogue lost, only tags remain, and one on an absent PC can't be rewritten first. [The manual](../docs/sharing.md#after-a-recovery) |
+| `recovery_undoes_unshare` | no fix possible | Read. With every catalogue lost, only tags remain, and one on an absent PC can't be rewritten first. [The manual](../docs/recovery.md#files-that-the-catalogue-lost) |
 | `revocation_is_incomplete` | no fix possible | Read. A PC or client can't act on what it hasn't heard. Running jobs are left to `job cancel`. [The manual](../docs/security.md#revocation) |
 | `reused_name_inherits_rights` | no bug | Read. It is how a lost or expired profile is replaced. [The manual](../docs/running-an-office.md) |
 | `recovery_leaves_unlisted_users`, `exposure_answer_incomplete` | no fix possible | Read. The record is lost, or never had the disk's image. [Revoking them](../docs/security.md#what-is-not-protected), and [what the answer omits](../docs/stolen-pc.md#3-judge-what-the-thief-can-read) |

@@ -33,7 +33,7 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | [no_break_space_shifts_parameters](bugs/no_break_space_shifts_parameters.md) | fixed | Run. `QueryPlannerTest` |
 | [limit_of_a_half_rounds_up](bugs/limit_of_a_half_rounds_up.md) | fixed | Run. `QueryPlannerTest` |
 | [any_value_window_loses_its_order](bugs/any_value_window_loses_its_order.md) | fixed | Run. `QueryPlannerTest` |
-| [list_zip_of_null_fails](bugs/list_zip_of_null_fails.md) | fixed | Run. `QueryPlannerTest` |
+| `list_zip_of_null_fails` | fixed | Run. `QueryPlannerTest` |
 | [join_condition_reads_wrong_column](bugs/join_condition_reads_wrong_column.md) | fixed | Run. `QueryPlannerTest` |
 | [pivot_of_ties_has_empty_column](bugs/pivot_of_ties_has_empty_column.md) | fixed | Run. `QueryPlannerTest`. The query is refused, or fails, and names a cure |
 | [full_join_on_subquery_swaps_columns](bugs/full_join_on_subquery_swaps_columns.md) | fixed | Run. `QueryPlannerTest`. The query is refused, or fails, and names a cure |
@@ -58,7 +58,7 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | Thousands of reducers for 36 rows, with the cutting limits at zero | only slow | Run: a sort of 36 rows took 289, and was right. `--one-task 0` asks for a task for each byte, up to 4,096 |
 | A bare NULL column in `list_concat(n, n)` or `n[1:2]` fails its task | fixed | Run. [The page](bugs/bare_null_column_fails_list_functions.md) |
 | A Parquet file with a false logical type gives a bare exception | fixed | Earlier. Run: `AwkwardParquetTest.aTypeThatItsBytesCannotHaveIsRefused` |
-| A stored `BIGINT` beside another day's `DOUBLE` | no bug | Run. They join as `DOUBLE`. With a number that a double would round, the column is [in doubt](../docs/types.md#doubtful-columns), and the files are named |
+| A stored `BIGINT` beside another day's `DOUBLE` | no bug | Run. They join as `DOUBLE`. With a number that a double would round, the column is [in doubt](../docs/types.md#ambiguous-columns), and the files are named |
 
 ## DuckDB's own test queries
 

@@ -97,7 +97,7 @@ A user's first query starts a worker: 1.9 CPU s in one run, and 1.5 to 1.7 in fo
 
 ## In turn with Spark, on a quiet machine
 
-[The manual](../docs/benchmarks.md#sql) has the three turns. By their medians, the second round is 3.6 times as fast as Spark's from CSV, and 2.9 from Parquet.
+[The earlier results](earlier-results.md#sql) have the three turns. By their medians, the second round is 3.6 times as fast as Spark's from CSV, and 2.9 from Parquet.
 The worst pair gives 2.3 and 1.5, which would miss. In that turn of ours the host kept the cores waiting for 60 s, and plain DuckDB slowed as much as we did. Spark's second round was 16% quicker than its first, so a third might gain a little more.
 
 ## On eight busy cores

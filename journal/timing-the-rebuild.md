@@ -1,7 +1,7 @@
 # Timing the rebuild
 
 The rebuilt scheduler, shuffle and workers had only been timed on a loaded machine. Here they ran in turn with
-the first release, `ebe29b8`, on 32 cores that did nothing else. [The final figures](../docs/benchmarks.md) are in the manual.
+the first release, `ebe29b8`, on 32 cores that did nothing else. [The final figures](earlier-results.md) have an entry of their own.
 
 ## Open was slower, and not for the reason expected
 

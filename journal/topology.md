@@ -72,7 +72,7 @@ Each PC is on a switch, on a floor, in a **site**: a building. An office in one 
     deskfarm peer join TOKEN --desktop --site north --floor 3 --switch 3c --disk 200GB
     deskfarm admin policy --links links.csv
 
-[The table of subnets](../docs/policy.md#subnets) can give the site instead, also to PCs that have joined already. PCs that name none make up a site of their own.
+[The table of subnets](../docs/places.md#subnets) can give the site instead, also to PCs that have joined already. PCs that name none make up a site of their own.
 
 ### Links
 
@@ -123,7 +123,7 @@ If PCs are woken and the sites are unevenly full, a job of over 11 minutes first
 
 ### A dark or cut-off site
 
-Of three or more sites, none keeps a majority of the seats if the others have enough desktops on. Two sites need [a witness](../docs/dark-floor.md) in a third place.
+Of three or more sites, none keeps a majority of the seats if the others have enough desktops on. Two sites need [a witness](../docs/places.md#a-floor-or-a-site-goes-dark) in a third place.
 `status` names a site that the office can't do without as the `vital site`. A site that returns has its share of the seats again within 30 s, and then of what was put meanwhile.
 
 While one site is away the others go on: commits resume within 10 s, and jobs make again what only that site had. PCs and clients inside a cut-off site wait.
@@ -140,4 +140,4 @@ These are single runs. Every answer was DuckDB's. The waits include the start of
 
 **So slow a link is still overrun.** It loses packets and seats move, and the model's 32 s for the calm job is 40% too short. [The journal](three-sites-bed.md) has every run.
 
-[The office model](../docs/company.md) has simulated nights for a larger company.
+[The results](../docs/results.md#simulated) have simulated nights for a larger company.

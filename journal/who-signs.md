@@ -103,7 +103,7 @@ sensitive.
 | A token's | In the token | Enrol so many peers, until it expires |
 | A file's | In the catalogue, and in a peer's memory while it has a task on that file. A holder gets one object's key when a reader doubts a copy of it | Read that file's objects |
 
-Every [connection](../docs/network.md) between PCs is TLS 1.3 with a certificate at both ends, a joining PC's too.
+Every [connection](../docs/security.md) between PCs is TLS 1.3 with a certificate at both ends, a joining PC's too.
 
 ### What is protected
 

@@ -13,6 +13,6 @@
 
 **Why no fix is possible.** A file doesn't say which reading is meant, and the alphabet is the right order for the codes. Reading them as numbers would lose a part of a code. Refusing both readings was built for the last three rows, and it stopped queries on ordinary [body styles, dialling codes](door_counts_taken_for_amounts.md) and [claim numbers](claim_numbers_taken_for_dates.md). For the first row it would do so to policy numbers.
 
-**What a user can do.** Give the column a type with `--types`, or cut off the letters in the query: see [the manual](../../docs/types.md#doubtful-columns).
+**What a user can do.** Give the column a type with `--types`, or cut off the letters in the query: see [the manual](../../docs/types.md#ambiguous-columns).
 
 **Test.** `TypesTest.amountsThatAllLookLikeCodesAreNotSortedAsText`, a `@KnownBug`.

@@ -45,7 +45,7 @@ To outlast images on *k* PCs, a start must hear *k* seats more than a majority, 
 | Let a lease run out, so that a log which has been idle past it needs a witness | That is the long dark spell again: a weekend outlasts any lease that would catch last night's image |
 | Make the client's profile a required witness | It is one already if it saw the put. Another analyst's profile did not, and can't know that |
 
-So no fix is possible while a majority is enough. [The manual](../../docs/coordinator.md#restarts-and-doubtful-disks) states the limit, and says to wipe such a PC.
+So no fix is possible while a majority is enough. [The manual](../../docs/coordinator.md#restarts-and-restored-disks) states the limit, and says to wipe such a PC.
 
 The put isn't lost: the PCs that have it keep it, the restored seats give way to them, and `admin recover` takes it.
 

@@ -1,4 +1,4 @@
-# Prometheus alerts on the output of `deskfarm metrics`. See docs/alerts.md.
+# Prometheus alerts on the output of `deskfarm metrics`. See docs/monitoring.md.
 groups:
   - name: deskfarm
     rules:
