@@ -40,7 +40,7 @@ public final class SplittingOptions {
       paramLabel = "WHAT",
       split = ",",
       description =
-          "Read what would be refused as doubtful: totals, lookalikes, trailing, blanks, breaks or"
+          "Read what would be refused as ambiguous: totals, lookalikes, trailing, blanks, breaks or"
               + " utf8.")
   private List<String> allowed = new ArrayList<>();
 

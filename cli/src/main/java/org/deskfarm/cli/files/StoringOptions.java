@@ -51,7 +51,7 @@ final class StoringOptions {
       names = "--types",
       paramLabel = "LIST",
       description =
-          "Such as 'paid DECIMAL(14,2), postcode VARCHAR'. Default: judged from all rows.")
+          "Such as 'paid DECIMAL(14,2), postcode VARCHAR'. Default: inferred from all rows.")
   private @Nullable String types;
 
   @Option(

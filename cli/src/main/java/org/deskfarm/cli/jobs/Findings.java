@@ -56,7 +56,7 @@ final class Findings {
     // Only those who are shown the recipe may read the logs.
     String failed = job.hasRecipe() ? "failed; see `job logs`" : "failed";
     addCount(findings, "Failures", figures.getFailedAttempts(), "attempt", failed);
-    addCount(findings, "Stragglers", figures.getBackupAttempts(), "backup attempt", "started");
+    addCount(findings, "Stragglers", figures.getBackupAttempts(), "speculative attempt", "started");
     addCount(findings, "Reruns", figures.getFinishedMapsRerun(), "finished map", "ran again");
     addCount(
         findings, "Reruns", figures.getFinishedReducesRerun(), "finished reducer", "ran again");

@@ -34,7 +34,7 @@ public final class RestoreCommand extends Subcommand implements Callable<Integer
   private Path authority = Path.of("");
 
   @Option(
-      names = "--moment",
+      names = {"--restore-point", "--moment"},
       paramLabel = "NAME",
       description = "A file in FOLDER/catalogues. Default: the latest.")
   private @Nullable String moment;

@@ -139,7 +139,7 @@ public final class BackupRun {
     if (extras.contains(Extra.PRUNE)) {
       if (!judged.areAllOwn()) {
         throw new IOException(
-            "backup %s is written, but nothing was pruned, since a moment is damaged: it seems that %s. Delete it if nobody needs it"
+            "backup %s is written, but nothing was pruned, since a restore point is damaged: it seems that %s. Delete it if nobody needs it"
                 .formatted(name, judged.objection()));
       }
       moments.delete(earlier.names, turn);
@@ -180,7 +180,7 @@ public final class BackupRun {
     } else if (earlier.areAllOthers() && !opensAny(objects)) {
       throw earlier.refusal("Restore that into a new cluster first, or back up to another folder");
     } else if (prune && !earlier.areAllOwn() && !(known.isKnown() && earlier.areOwnOrDamaged())) {
-      throw earlier.refusal("Leave out --prune, or delete such moments if nobody needs them");
+      throw earlier.refusal("Leave out --prune, or delete such restore points if nobody needs them");
     }
   }
 
@@ -198,7 +198,7 @@ public final class BackupRun {
   private void requireNoMomentBut(List<String> expected) throws IOException {
     if (!Set.copyOf(expected).containsAll(moments.list())) {
       throw new IOException(
-          "the backup is unfinished: something else has written a moment to %s. Run it again"
+          "the backup is unfinished: something else has written a restore point to %s. Run it again"
               .formatted(folder));
     }
   }

@@ -42,7 +42,7 @@ final class EarlierDamage {
       }
     }
     return found.entrySet().stream()
-        .map(each -> "the earlier moment " + each.getKey() + " " + each.getValue())
+        .map(each -> "the earlier restore point " + each.getKey() + " " + each.getValue())
         .toList();
   }
 

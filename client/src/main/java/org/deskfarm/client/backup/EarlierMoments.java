@@ -46,7 +46,7 @@ final class EarlierMoments {
           ofVersion1.add(name);
         }
         if (!authorityOf(start.getContent()).equals(authority)) {
-          objections.put(name, files.pathOf(name) + " is another cluster's moment");
+          objections.put(name, files.pathOf(name) + " is another cluster's restore point");
         } else if (!history.includes(start.getEra())) {
           objections.put(
               name,

@@ -70,7 +70,7 @@ final class FolderTurn implements Closeable {
       share.writeSynced(draft, bytes);
     } catch (IOException e) {
       throw new IOException(
-          "the backup is unfinished: %s can't be written (%s). It needs room beside the earlier moments, even with --prune"
+          "the backup is unfinished: %s can't be written (%s). It needs room beside the earlier restore points, even with --prune"
               .formatted(folder, e.getMessage()),
           e);
     }

@@ -31,7 +31,7 @@ import org.deskfarm.net.CatalogueSeal;
 import org.deskfarm.net.SealOpener;
 import org.jspecify.annotations.Nullable;
 
-/** The moments in a backup's folder. See docs/formats/backup.md. */
+/** The moments in a backup's folder, which users know as restore points. See docs/formats/backup.md. */
 final class MomentFiles {
   private static final Pattern NAME = Pattern.compile("\\d{6}-[0-9TZ-]+");
   private static final DateTimeFormatter TIME =
@@ -156,7 +156,7 @@ final class MomentFiles {
               + (pieces.isEmpty()
                   ? " doesn't open with that authority's key: it is another cluster's, or damaged"
                   : " is damaged")
-              + ". --moment names another file of that folder",
+              + ". --restore-point names another file of that folder",
           e);
     }
     BackupHead head =

@@ -31,7 +31,7 @@ final class OpenBackup {
       throw new IOException(folder + " holds no finished backup");
     } else if (wanted != null && !names.contains(wanted)) {
       throw new IOException(
-          folder + " has no moment " + wanted + "; its latest is " + names.getLast());
+          folder + " has no restore point " + wanted + "; its latest is " + names.getLast());
     }
     name = wanted == null ? names.getLast() : wanted;
     moment = moments.open(name, opener);

@@ -154,7 +154,7 @@ class BackupRunTest {
 
   @Test
   void equalIdsMakeNoKin() throws Exception {
-    requireRefusal(new FakeCluster(2).holding(1, 2), Share.REAL, "another cluster's moment");
+    requireRefusal(new FakeCluster(2).holding(1, 2), Share.REAL, "another cluster's restore point");
   }
 
   @Test
@@ -164,7 +164,7 @@ class BackupRunTest {
     Files.copy(stranger.chunk(2), site.chunk(2), StandardCopyOption.REPLACE_EXISTING);
     FakeCluster restored = new FakeCluster(1).holding(1, 2);
     requireRefusal(restored, Share.REAL, "another cluster's chunk");
-    requireRefusal(restored.holding(1), Share.REAL, "another cluster's moment", PRUNE);
+    requireRefusal(restored.holding(1), Share.REAL, "another cluster's restore point", PRUNE);
     assertThat(site.backUp(restored).copiedBytes()).isZero();
   }
 

@@ -125,7 +125,7 @@ public final class Doubts {
       return "";
     }
     Kind kind = open.keySet().stream().anyMatch(task -> task >= 0) ? maps : reduces;
-    return "a task's output is doubted, and it waits for a PC that is busy or away: "
+    return "a task's output may be short, and it waits for a PC that is busy or away: "
         + kind.lastDoubt;
   }
 

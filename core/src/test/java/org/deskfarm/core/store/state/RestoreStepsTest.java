@@ -40,7 +40,7 @@ class RestoreStepsTest {
   void aLaterMomentNeverClaimsTheNumberOfAJobThatRanHere() {
     begin(2, 5);
     lastJob++;
-    assertThatThrownBy(() -> begin(3, 5)).hasMessageContaining("--moment");
+    assertThatThrownBy(() -> begin(3, 5)).hasMessageContaining("--restore-point");
     begin(1, 5);
     begin(2, 5);
     assertThatThrownBy(() -> begin(3, 5)).hasMessageContaining("empty cluster");

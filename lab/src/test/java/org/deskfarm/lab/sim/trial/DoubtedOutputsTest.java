@@ -81,7 +81,7 @@ class DoubtedOutputsTest {
     scene.office.timeline.runFor(60_000);
 
     assertThat(scene.running()).noneMatch(any -> any.task.getJob() == job);
-    assertThat(scene.status(job).toString()).containsPattern("is doubted.*zstd");
+    assertThat(scene.status(job).toString()).containsPattern("may be short.*zstd");
     assertThat(scene.awaitCommit(job).getOutputRecords()).isEqualTo(1);
   }
 
