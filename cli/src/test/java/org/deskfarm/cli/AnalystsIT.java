@@ -153,7 +153,9 @@ class AnalystsIT {
     bash("cp -r '" + root + "/examples/streaming/triangle' .");
 
     assertThat(follow("docs/analysts.md", "triangle"))
-        .contains("1200.50", "Northgate 3626.25", "capped: 3676.0");
+        .contains("1200.50", "Northgate 3626.25", "capped: 3676.0", "nothing remains of 1 erasure");
+    assertThat(bash("deskfarm sql \"SELECT count(*), sum(paid_cents) FROM '/ann/claims' WHERE txn_id % 1000 = 0\"").out())
+        .endsWith("\n177,0\n");
 
     assertThat(farm.lines("/ann/years"))
         .containsExactly("2022,1950.75", "2023,2800.00", "2024,125.75");
