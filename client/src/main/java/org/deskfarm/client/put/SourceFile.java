@@ -63,6 +63,7 @@ public interface SourceFile {
       implements Rereadable {
     static Regular of(String name, Path path) throws IOException {
       // A modification time can be set back; the time of the last change to the inode can't.
+      // Under sshfs these don't repeat, so a sync compares every file each time.
       boolean unix = path.getFileSystem().supportedFileAttributeViews().contains("unix");
       Map<String, Object> attributes =
           Files.readAttributes(

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public record Ending(String flaw, boolean certain) {
   public static final Ending WHOLE = new Ending("", false);
 
+  /** A log that logrotate's copytruncate has emptied can look so too. */
   public static final Ending HOLED =
       new Ending("it has a stretch of zero bytes, as an interrupted copy does", false);
 

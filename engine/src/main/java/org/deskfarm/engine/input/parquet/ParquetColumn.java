@@ -309,6 +309,7 @@ public final class ParquetColumn implements ParquetValues {
       case LogicalType.DecimalType _ -> at -> decimal(at).toPlainString();
       case LogicalType.DateType _ ->
           orInfinity(Integer.MAX_VALUE, at -> LocalDate.ofEpochDay(number(at)).toString());
+      // A time of day has no zone. One that DuckDB saved from a TIMETZ is in UTC.
       case LogicalType.TimeType time -> at -> timeOfDay(number(at) * nanosIn(time.unit()));
       case LogicalType.TimestampType time -> {
         ZoneId zone = time.isAdjustedToUTC() ? file.zone(schema) : null;
