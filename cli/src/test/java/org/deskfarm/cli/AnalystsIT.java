@@ -154,7 +154,10 @@ class AnalystsIT {
 
     assertThat(follow("docs/analysts.md", "triangle"))
         .contains("1200.50", "Northgate 3626.25", "capped: 3676.0", "nothing remains of 1 erasure");
-    assertThat(bash("deskfarm sql \"SELECT count(*), sum(paid_cents) FROM '/ann/claims' WHERE txn_id % 1000 = 0\"").out())
+    assertThat(
+            bash("deskfarm sql \"SELECT count(*), sum(paid_cents) FROM '/ann/claims' WHERE txn_id %"
+                     + " 1000 = 0\"")
+                .out())
         .endsWith("\n177,0\n");
 
     assertThat(farm.lines("/ann/years"))

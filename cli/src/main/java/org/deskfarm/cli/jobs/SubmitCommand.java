@@ -92,7 +92,8 @@ abstract class SubmitCommand extends Subcommand {
   @Option(
       names = "--at-once",
       paramLabel = "N",
-      description = "Run at most this many tasks at a time, speculative ones included, as for licences.")
+      description =
+          "Run at most this many tasks at a time, speculative ones included, as for licences.")
   private @Nullable Integer atOnce;
 
   @Mixin private JobOptions common = new JobOptions();

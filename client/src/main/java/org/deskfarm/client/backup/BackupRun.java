@@ -180,7 +180,8 @@ public final class BackupRun {
     } else if (earlier.areAllOthers() && !opensAny(objects)) {
       throw earlier.refusal("Restore that into a new cluster first, or back up to another folder");
     } else if (prune && !earlier.areAllOwn() && !(known.isKnown() && earlier.areOwnOrDamaged())) {
-      throw earlier.refusal("Leave out --prune, or delete such restore points if nobody needs them");
+      throw earlier.refusal(
+          "Leave out --prune, or delete such restore points if nobody needs them");
     }
   }
 

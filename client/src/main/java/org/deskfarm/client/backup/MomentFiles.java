@@ -31,7 +31,9 @@ import org.deskfarm.net.CatalogueSeal;
 import org.deskfarm.net.SealOpener;
 import org.jspecify.annotations.Nullable;
 
-/** The moments in a backup's folder, which users know as restore points. See docs/formats/backup.md. */
+/**
+ * The moments in a backup's folder, which users know as restore points. See docs/formats/backup.md.
+ */
 final class MomentFiles {
   private static final Pattern NAME = Pattern.compile("\\d{6}-[0-9TZ-]+");
   private static final DateTimeFormatter TIME =

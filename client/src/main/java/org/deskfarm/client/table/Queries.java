@@ -113,7 +113,8 @@ public final class Queries {
 
   /**
    * Adds the statement's plan to a job, with its tables as the job's input. A PIVOT that lists no
-   * values has them found first, by a query of its own. If ties give its source other values the second time, it fails.
+   * values has them found first, by a query of its own. If ties give its source other values the
+   * second time, it fails.
    *
    * @param job any options for reading in it are for the tables that jobs wrote
    * @param watcher hears of any job that has to find a table's types first

@@ -16,7 +16,8 @@ import org.deskfarm.engine.TaskContext;
 
 /**
  * The shipped files as one script or Java task finds them in its working folder. It may change
- * them, and so may a virus scanner: closing this tells the context what became of them. A scanner that changes a small file in the same way each time can't be told from the script.
+ * them, and so may a virus scanner: closing this tells the context what became of them. A scanner
+ * that changes a small file in the same way each time can't be told from the script.
  *
  * <p>Large ones are hard links, in real folders. {@code find} and its like pass over a symbolic
  * link.

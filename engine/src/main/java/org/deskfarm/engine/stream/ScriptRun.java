@@ -30,7 +30,10 @@ final class ScriptRun {
 
   private static final long TRICKLE_PAUSE_NANOS = 250_000;
 
-  /** For what the script left behind to pass on its last counters, or to end after its output. What a filter such as tee passes on later is lost. */
+  /**
+   * For what the script left behind to pass on its last counters, or to end after its output. What
+   * a filter such as tee passes on later is lost.
+   */
   private static final Duration LAST_WORDS = Duration.ofSeconds(2);
 
   private final String subject;
