@@ -3,9 +3,11 @@ package org.deskfarm.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What an erasure accepts, from whom, and how one that was left unfinished is finished. */
 final class ErasureRequestsIT extends WithTwins {
@@ -78,6 +80,27 @@ final class ErasureRequestsIT extends WithTwins {
     twins.ok(List.of("table", "erase", "/held", "--release=court"));
     assertThat(twins.sql(sums)).isEqualTo("twin,kept\n42,42\n");
     twins.ok(List.of("fsck"));
+  }
+
+  @Test
+  void aRestoredClusterListsTheOldOnesBackups(@TempDir Path office) throws Exception {
+    twins.sql("CREATE TABLE '/saved' CLUSTER BY id AS SELECT i AS id FROM range(10) t(i)");
+    twins.sql("SELECT 1 AS id", "--output=/saved-keys");
+    Path monday = office.resolve("monday");
+    Path tuesday = office.resolve("tuesday");
+    farm.ok("admin", "backup", monday);
+    farm.ok("admin", "backup", tuesday);
+
+    try (Farm fresh = Farm.start(office, 3)) {
+      fresh.ok("admin", "restore", tuesday, "--authority", folder.resolve("cluster/authority.pem"));
+      fresh.ok("table", "erase", "/saved", "--keys=/saved-keys");
+      assertThat(fresh.run("table", "erasures", "/saved").expect(1).out())
+          .contains(monday.toString(), tuesday.toString());
+      fresh.ok("admin", "backup", monday, "--forget");
+      fresh.ok("admin", "backup", tuesday, "--forget");
+      Farm.eventually(
+          "nothing remains", () -> fresh.run("table", "erasures", "/saved").status() == 0);
+    }
   }
 
   private SqlTwins.Said erase(String table, String keys, String... options) throws IOException {

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
  */
 final class KnownFolders {
   private static final int VERSION = 1;
+  private static final String IDENTITY_FILE = "identity";
 
   /**
    * Marks a folder that nobody vouched for. It may be a bare mount point, so any other ousts it.
@@ -28,7 +29,6 @@ final class KnownFolders {
 
   private final Share share;
   private final Path folder;
-  private final Path identityFile;
   private final Path memory;
   private final String lineStart;
 
@@ -36,7 +36,6 @@ final class KnownFolders {
     this.share = share;
     this.folder = folder;
     this.memory = memory;
-    identityFile = folder.resolve("identity");
     lineStart =
         "%d %s "
             .formatted(
@@ -61,7 +60,7 @@ final class KnownFolders {
     }
     if (identity.isEmpty()) {
       identity = UUID.randomUUID().toString();
-      turn.write(identityFile, ByteString.copyFromUtf8(identity + "\n"));
+      turn.write(folder.resolve(IDENTITY_FILE), ByteString.copyFromUtf8(identity + "\n"));
     }
     if (!(mayBeNew ? remembered() : known()).contains(identity)) {
       try {
@@ -90,10 +89,15 @@ final class KnownFolders {
     }
   }
 
-  /** Empty if it has none. */
   private String identity() throws IOException {
+    return identity(share, folder);
+  }
+
+  /** Empty if it has none. */
+  static String identity(Share share, Path folder) throws IOException {
     try {
-      return URLEncoder.encode(new String(share.read(identityFile), UTF_8).strip(), UTF_8);
+      byte[] text = share.read(folder.resolve(IDENTITY_FILE));
+      return URLEncoder.encode(new String(text, UTF_8).strip(), UTF_8);
     } catch (NoSuchFileException _) {
       return "";
     }

@@ -25,6 +25,8 @@ import org.deskfarm.core.store.state.Footprint;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.Replication;
+import org.deskfarm.format.wire.BackupFolder;
+import org.deskfarm.format.wire.BackupNote;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Purpose;
@@ -95,6 +97,7 @@ public final class RestoreRun {
                     .setFootprint(
                         Footprint.ofRestore(
                             moment.head().getFootprint(), objects.size(), partBytes))));
+    noteFolders(moment.head().getFoldersList());
     send(lacking(objects, Location::getPresentCount), backup, progress);
     // Nothing repairs an object that has no name, and disks fail meanwhile. What seemed lost is
     // also tried again.
@@ -121,6 +124,19 @@ public final class RestoreRun {
     log(RestoreStep.newBuilder().setFinish(!damaged.isEmpty()));
     awaitTags();
     return new Done(backup.name, Moment.bytesOf(objects), sent.get(), damaged);
+  }
+
+  /** This folder and the old cluster's others have whatever rows the new one will erase. */
+  private void noteFolders(List<BackupFolder> known) throws IOException, InterruptedException {
+    var cluster = new ClusterSource(requests, transfers);
+    for (BackupFolder folder : known) {
+      cluster.note(BackupNote.newBuilder().setFolder(folder.toBuilder().clearOldest()).build());
+    }
+    var own = BackupNote.newBuilder();
+    own.getFolderBuilder()
+        .setIdentity(KnownFolders.identity(Share.REAL, path))
+        .setPath(path.toAbsolutePath().normalize().toString());
+    cluster.note(own.build());
   }
 
   /** The answer's first page comes only then, as a put's last answer does. */

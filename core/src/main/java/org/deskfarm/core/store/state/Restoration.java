@@ -77,6 +77,7 @@ public final class Restoration {
         .setVersion(VERSION)
         .setTimeMillis(catalogue.clock.date)
         .setLastJob(jobs.lastJob())
+        .addAllFolders(catalogue.sweeps.backups())
         .setFootprint(
             catalogue.names.footprint()
                 + Footprint.ofMessage(reports.stream().mapToLong(ByteString::size).sum()));
