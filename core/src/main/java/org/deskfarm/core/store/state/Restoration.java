@@ -166,7 +166,7 @@ public final class Restoration {
               + (run == 0
                   ? ""
                   : ". Only the restore point that was begun here can still be finished;"
-                        + " --restore-point names it"));
+                      + " --restore-point names it"));
     } else if (newRun == 0 || begin.getLastLease() >= ObjectIds.LAST_LEASE) {
       throw new Refused(INVALID, "that is no restore's beginning");
     }

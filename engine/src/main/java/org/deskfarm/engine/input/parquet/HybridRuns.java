@@ -79,6 +79,9 @@ final class HybridRuns {
     packed = (header & 1) != 0;
     left = (header >>> 1) * (packed ? Byte.SIZE : 1);
     repeated = packed ? 0 : (int) take(Math.ceilDiv(width, Byte.SIZE));
+    if (Integer.toUnsignedLong(repeated) >>> width != 0) {
+      throw new IOException("a page has a code of more than " + width + " bits");
+    }
   }
 
   private long take(int length) throws IOException {

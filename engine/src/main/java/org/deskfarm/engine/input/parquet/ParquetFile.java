@@ -18,6 +18,7 @@ import dev.hardwood.schema.SchemaNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -94,7 +95,11 @@ public final class ParquetFile implements Closeable {
               .filter(group -> group.numRows() > 0)
               .toList();
       frameTypes = call(() -> new FrameTypes(reader.getFileMetaData().keyValueMetadata()));
-      if (known == null && call(this::holdsAnotherFile)) {
+      if (known == null && names().contains(null)) {
+        throw refusal("the Parquet file is damaged: a column has no name");
+      } else if (known == null && call(this::hidesRows)) {
+        throw refusal("the Parquet file is damaged: its footer leaves out some of its rows");
+      } else if (known == null && call(this::holdsAnotherFile)) {
         throw refusal(
             "it is several Parquet files joined end to end; keep them as files in a folder");
       }
@@ -303,6 +308,22 @@ public final class ParquetFile implements Closeable {
       throw new IOException(
           "its footer states a size that is impossible, or else needs more --memory", e);
     }
+  }
+
+  /**
+   * The library takes a footer that breaks off for a whole one, and no split reads a row group that
+   * is said to lie outside the file. Some writers state no total.
+   */
+  private boolean hidesRows() throws IOException {
+    if (reader.getFileMetaData().rowGroups().isEmpty()) {
+      long lengthAt = bytes.size() - MAGIC.length - Integer.BYTES;
+      int footer =
+          new Input().readRange(lengthAt, Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN).getInt();
+      return lengthAt - footer > MAGIC.length;
+    }
+    List<RowGroup> inside = rowGroups(0, bytes.size());
+    return inside.size() < groups.size()
+        || inside.stream().mapToLong(RowGroup::numRows).sum() < reader.getFileMetaData().numRows();
   }
 
   /**

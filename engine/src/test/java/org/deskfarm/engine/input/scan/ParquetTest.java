@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -132,6 +134,38 @@ public class ParquetTest {
         .hasMessageContaining("in.parquet: the Parquet file is cut short");
     assertThatThrownBy(() -> readers.lines(Source.ofBytes("in.parquet", whole)))
         .hasMessageContaining("--csv-columns");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"duckdb", "spark"})
+  void noDamagedByteOfAFooterHidesRows(String writer) throws IOException {
+    byte[] whole = file(writer);
+    long rows = countRows(whole);
+    int end = whole.length - Long.BYTES;
+    int footer = ByteBuffer.wrap(whole).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
+    for (int at = end - footer; at < end; at++) {
+      for (int value : new int[] {0, 0x7f}) {
+        byte[] damaged = whole.clone();
+        damaged[at] = (byte) value;
+        try {
+          assertThat(countRows(damaged))
+              .as("with %d at %d", value, at)
+              .isGreaterThanOrEqualTo(rows);
+        } catch (TaskException refused) {
+          assertThat(refused).hasMessageContaining("in.parquet");
+        }
+      }
+    }
+  }
+
+  private long countRows(byte[] file) throws IOException {
+    long rows = 0;
+    try (RowInput input = open(file)) {
+      while (input.next()) {
+        rows++;
+      }
+    }
+    return rows;
   }
 
   @ParameterizedTest
