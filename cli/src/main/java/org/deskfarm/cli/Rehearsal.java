@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * get smaller caches, each from an {@link Understudy}.
  */
 public final class Rehearsal {
-  private static final Duration TIME_LIMIT = Duration.ofMinutes(2);
+  private static final Duration TIME_LIMIT = Duration.ofMinutes(3);
   static final String LINE_JOB = "org.deskfarm.examples.WordCount";
   private static final int SEATS = 3;
   private static final int ROWS = 40_000;
@@ -83,6 +83,9 @@ public final class Rehearsal {
     for (Understudy understudy : understudies) {
       understudy.awaitCache();
     }
+    if (peerCache != null) {
+      LeaderRehearsal.run(folder, peerCache);
+    }
     return 0;
   }
 
@@ -114,7 +117,7 @@ public final class Rehearsal {
     return peer;
   }
 
-  private static void command(String... arguments) throws IOException {
+  static void command(String... arguments) throws IOException {
     if (Main.run(Terminal.standard(), arguments) != 0) {
       throw new IOException("failed: " + String.join(" ", arguments));
     }

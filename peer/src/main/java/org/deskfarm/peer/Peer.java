@@ -144,7 +144,17 @@ public final class Peer implements Closeable {
     var copy = new CopyFile(folder.resolve(SEAT), loop, credentials);
     var ports =
         new Node.Ports(loop, transport, seatFiles, copy, storage, new TaskHost(tools, sensors));
-    var started = new Node(describe(config, alarm, allowed, storage), directory, caller, ports);
+    var warmUp = new LeaderWarmUp(loop);
+    var started =
+        new Node(
+            describe(config, alarm, allowed, storage),
+            directory,
+            caller,
+            ports,
+            coordinator -> {
+              warmUp.seated();
+              return coordinator;
+            });
     storage.server().hostQueriesWith(new DirectHost(tools, started, slots));
     started.wakeOthersWith(alarm::ring);
     started.followPolicy(

@@ -59,6 +59,9 @@ final class CountedCode extends ClassLoader {
   }
 
   static Replica newCoordinator(Loop loop) {
+    if (Nights.rehearsing()) {
+      return new Coordinator(loop);
+    }
     try {
       return LOADER
           .loadClass(Coordinator.class.getName())

@@ -3,6 +3,9 @@ package org.deskfarm.lab.night;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -166,7 +169,7 @@ final class NightSeat implements Replica.Log, Network.Receiver {
   public void receive(Link from, Message message) {
     loop.execute(
         () -> {
-          loop.charge(message.getSerializedSize(), slowness);
+          charge(message, slowness);
           requireNonNull(leadership).receive(from, message);
         });
   }
@@ -179,7 +182,7 @@ final class NightSeat implements Replica.Log, Network.Receiver {
   /** Returns how long the message waits for the leader's thread. */
   long sent(Message message) {
     sentBytes += message.getSerializedSize();
-    loop.charge(message.getSerializedSize(), message.hasSeating() ? 1 : slowness);
+    charge(message, message.hasSeating() ? 1 : slowness);
     return loop.busyMillis();
   }
 
@@ -191,7 +194,7 @@ final class NightSeat implements Replica.Log, Network.Receiver {
   @Override
   public void append(LogRecord record, Consumer<Reply> applied) {
     loop.punctually(COMMIT_MILLIS, () -> applied.accept(counted.apply(record)));
-    loop.charge(record.getSerializedSize(), slowness);
+    charge(record, slowness);
   }
 
   @Override
@@ -212,6 +215,17 @@ final class NightSeat implements Replica.Log, Network.Receiver {
   @Override
   public Seating seating() {
     return seats.seating();
+  }
+
+  private void charge(MessageLite message, int times) {
+    loop.charge(message.getSerializedSize(), times);
+    if (Nights.rehearsing()) {
+      try {
+        var _ = message.getParserForType().parseFrom(message.toByteArray());
+      } catch (InvalidProtocolBufferException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   private static Reply accepted(Reply reply) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.deskfarm.format.wire.JobState;
@@ -26,7 +27,22 @@ public final class Nights {
    */
   public record Result(OfficeForecast days, NightReport worst) {}
 
+  /** Bound while nights are played only to make the leader's own code hot. */
+  private static final ScopedValue<Boolean> REHEARSAL = ScopedValue.newInstance();
+
   private Nights() {}
+
+  /**
+   * In the nights that {@code action} plays, the leader is the product's own classes, whose steps
+   * take no time. Its messages are encoded and parsed, as a real one's are.
+   */
+  public static void rehearse(Callable<?> action) throws Exception {
+    var _ = ScopedValue.where(REHEARSAL, true).call(action::call);
+  }
+
+  static boolean rehearsing() {
+    return REHEARSAL.isBound();
+  }
 
   public static Result play(
       Scenario scenario, Night.@Nullable Exodus exodus, int otherJobs, Consumer<String> progress) {

@@ -13,6 +13,7 @@ import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessTree;
 import org.deskfarm.peer.Compilers;
+import org.deskfarm.peer.LeaderWarmUp;
 import org.deskfarm.peer.Peer;
 import org.deskfarm.peer.PeerMain;
 import org.deskfarm.peer.owner.Lookout.Duty;
@@ -64,6 +65,9 @@ public final class Shift {
       String fitting =
           Compilers.both(folder) ? System.getProperty(WHOLE_CACHE_PROPERTY, cache) : cache;
       command.add("-XX:AOTCache=" + fitting);
+      if (!fitting.equals(cache)) {
+        command.addAll(LeaderWarmUp.options(Path.of(fitting)));
+      }
     }
     // Libraries unpack their native code there. Windows can't delete it while it is loaded, and in
     // a shared folder a job could swap it.
