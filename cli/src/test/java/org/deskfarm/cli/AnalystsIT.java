@@ -153,12 +153,13 @@ class AnalystsIT {
     bash("cp -r '" + root + "/examples/streaming/triangle' .");
 
     assertThat(follow("docs/analysts.md", "triangle"))
-        .contains("1200.50", "Northgate 3626.25", "capped: 3676.0", "nothing remains of 1 erasure");
-    assertThat(
-            bash("deskfarm sql \"SELECT count(*), sum(paid_cents) FROM '/ann/claims' WHERE txn_id %"
-                     + " 1000 = 0\"")
-                .out())
-        .endsWith("\n177,0\n");
+        .contains("1200.50", "Northgate 3626.25", "capped: 3676.0");
+    String corrected =
+        "SELECT count(*), sum(paid_cents) FROM '/ann/claims' WHERE txn_id % 1000 = 0";
+    assertThat(farm.ok("sql", corrected).out()).endsWith("\n177,0\n");
+    Farm.eventually(
+        "the erased rows have left the disks",
+        () -> farm.run("table", "erasures", "/ann/claims").status() == 0);
 
     assertThat(farm.lines("/ann/years"))
         .containsExactly("2022,1950.75", "2023,2800.00", "2024,125.75");
