@@ -142,8 +142,9 @@ public final class Peer implements Closeable {
             folder.resolve(SCRATCH),
             confines ? modes::restore : () -> {});
     var copy = new CopyFile(folder.resolve(SEAT), loop, credentials);
-    var ports =
-        new Node.Ports(loop, transport, seatFiles, copy, storage, new TaskHost(tools, sensors));
+    var tasks = new TaskHost(tools, sensors);
+    storage.server().findGatheredWith(tasks::gathered);
+    var ports = new Node.Ports(loop, transport, seatFiles, copy, storage, tasks);
     var warmUp = new LeaderWarmUp(loop);
     var started =
         new Node(

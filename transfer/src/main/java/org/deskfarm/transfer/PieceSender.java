@@ -1,5 +1,11 @@
 package org.deskfarm.transfer;
 
+import static java.util.stream.Collectors.groupingBy;
+import org.deskfarm.format.wire.GatheredRuns;
+import org.deskfarm.format.wire.Extent;
+import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
+import java.util.Map;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -63,6 +69,35 @@ public final class PieceSender implements AutoCloseable {
         sender.end();
       }
       sender.finish();
+    }
+  }
+
+  /** The pieces that this peer has gathered of a range, for {@link RunReader#copy}. */
+  static void sendGathered(LocalStore store, BulkStream stream, List<Extent> pieces)
+      throws IOException {
+    Map<String, List<Extent>> byFile = pieces.stream().collect(groupingBy(Extent::getFile));
+    var runs = GatheredRuns.newBuilder();
+    for (List<Extent> inFile : byFile.values()) {
+      inFile.sort(Comparator.comparingLong(Extent::getPosition));
+      inFile.forEach(piece -> runs.addObjects(piece.getObject()).addDigests(piece.getDigest()));
+    }
+    stream.sendMessageAhead(runs.build().toByteArray());
+    try (var sender = new PieceSender(store, stream)) {
+      for (var inFile : byFile.entrySet()) {
+        sender.sendFrom(Path.of(inFile.getKey()), inFile.getValue());
+      }
+      sender.finish();
+    }
+  }
+
+  private void sendFrom(Path path, List<Extent> pieces) throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      for (Extent piece : pieces) {
+        begin();
+        sendRegion(piece.getObject(), file, piece.getPosition(), piece.getLength());
+      }
+    } catch (NoSuchFileException deleted) {
+      pieces.forEach(_ -> lengths.add(Lengths.ABSENT));
     }
   }
 

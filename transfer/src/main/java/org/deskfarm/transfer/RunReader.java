@@ -1,5 +1,8 @@
 package org.deskfarm.transfer;
 
+import org.deskfarm.format.wire.ReadGathered;
+import org.deskfarm.format.wire.GatheredRuns;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -89,6 +92,30 @@ public final class RunReader implements Closeable {
         holders.open(holder, TransferRequest.newBuilder().setPieces(request))) {
       Arrivals renumbered = (run, pieces) -> arrivals.arrived(places[run], pieces);
       receive(holder, stream, Arrays.copyOf(remote, count), sections, progress, renumbered);
+    }
+  }
+
+  /**
+   * Copies the pieces that another home has gathered of a range. Each arrives checked, and with its
+   * digest. What that home lacks, or has damaged, is left out.
+   *
+   * @throws BulkStream.Broken if the home fails; any other exception is this peer's own fault
+   */
+  public void copy(
+      Contact home, ReadGathered range, int section, LongConsumer progress, Consumer<Extent> arrived)
+      throws IOException, InterruptedException {
+    try (BulkStream stream = holders.open(home, TransferRequest.newBuilder().setGathered(range))) {
+      GatheredRuns runs = GatheredRuns.parseFrom(stream.receiveMessage());
+      long[] objects = new long[runs.getObjectsCount()];
+      Arrays.setAll(objects, runs::getObjects);
+      Arrivals arrivals =
+          (run, pieces) -> arrived.accept(pieces.getFirst().setDigest(runs.getDigests(run)).build());
+      try (var receiver =
+          new PieceReceiver(stream, files, this::place, new int[] {section}, progress, arrivals)) {
+        receiver.receive(objects);
+      }
+    } catch (DamagedObjectException e) {
+      // It is no stored copy that the home could check. The rest comes from the runs.
     }
   }
 

@@ -1,5 +1,10 @@
 package org.deskfarm.transfer;
 
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.format.wire.ReadGathered;
+import org.deskfarm.format.wire.Extent;
+import java.util.function.Function;
+import java.util.List;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +41,8 @@ public final class TransferServer implements Streams.Handler {
   private volatile QueryHost queries =
       (_, _) -> DirectResult.newBuilder().setOutcome(DirectResult.Outcome.NOT_HERE).build();
 
+  private volatile Function<ReadGathered, List<Extent>> gathered = _ -> List.of();
+
   public TransferServer(Holders holders, LocalStore store) {
     this.holders = holders;
     this.store = store;
@@ -45,6 +52,10 @@ public final class TransferServer implements Streams.Handler {
     queries = host;
   }
 
+  public void findGatheredWith(Function<ReadGathered, List<Extent>> pieces) {
+    gathered = pieces;
+  }
+
   @Override
   public void serve(BulkStream stream) throws IOException, InterruptedException {
     TransferRequest request = TransferRequest.parseFrom(stream.receiveMessage());
@@ -52,12 +63,20 @@ public final class TransferServer implements Streams.Handler {
       case WRITE -> stream.finishWith(write(request.getWrite(), stream).toByteArray());
       case READ -> PieceSender.send(store, stream, request.getRead());
       case PIECES -> sendPieces(request.getPieces(), stream);
+      case GATHERED -> sendGathered(request.getGathered(), stream);
       case SUM -> RemoteSum.serve(holders, request.getSum(), stream);
       case CHECK -> check(request.getCheck(), stream);
       case DIRECT -> stream.sendMessage(queries.run(request.getDirect(), stream).toByteArray());
       case LIST -> ListTransfer.serve(holders.chooser().lists, request.getList(), stream);
       case KIND_NOT_SET -> throw new IOException("a request of an unknown kind");
     }
+  }
+
+  private void sendGathered(ReadGathered request, BulkStream stream) throws IOException {
+    if (stream.remote().role() != Identity.Role.PEER) {
+      throw new IOException("only a peer may copy a job's range");
+    }
+    PieceSender.sendGathered(store, stream, gathered.apply(request));
   }
 
   private void sendPieces(ReadPieces request, BulkStream stream)

@@ -334,6 +334,10 @@ public final class TaskSlots {
       progress.setMovedBytes(bytes);
       watch.moved();
       changed();
+      // Until the leader hears that a reduce is waiting for pieces, it keeps the slot free.
+      if (name.hasRange() && !told && progress.getStage() == Stage.FETCHING) {
+        news.run();
+      }
     }
 
     /** The output that has yet to be sent to other floors. */
@@ -360,6 +364,9 @@ public final class TaskSlots {
       this.compute = compute;
       enter(Stage.QUEUED);
       grantSlots();
+      if (name.hasRange() && told) {
+        news.run();
+      }
     }
 
     /** The slot is free again, and the output is being copied. */

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * itself, and is not safe for several threads.
  *
  * <p>A run is known by its digest, so the pieces of a map that ran again with the same output stay
- * good. A read that stands still is overtaken by reads from the runs' other holders.
+ * good. A read that stands still is overtaken by reads from the runs' other holders. A range that
+ * another home has is {@linkplain RangeCopy copied} first, and only the rest is read from the runs.
  *
  * @param <P> where a piece has been put
  */
@@ -131,6 +132,11 @@ public final class FetchPlanner<P> {
   private final Set<Holder> queued = new LinkedHashSet<>();
   private final List<Read> reads = new ArrayList<>();
 
+
+  /** By range, the copy that its reads wait for; and all that are running, awaited or not. */
+  private final Map<Integer, RangeCopy> awaitedCopies = new TreeMap<>();
+
+  private final List<RangeCopy> copies = new ArrayList<>();
   private double usualGapMillis;
 
   /** {@code suspected} are the peers that this process has been warned of, or has seen fail. */
@@ -186,24 +192,78 @@ public final class FetchPlanner<P> {
     lists.answered(ask, answer, now).forEach(this::learn);
   }
 
+  /** Call it before the range is first {@linkplain #gather named}. */
+  public void copyFrom(int range, Contact home) {
+    if (held.putIfAbsent(range, new HashMap<>()) == null) {
+      awaitedCopies.put(range, new RangeCopy(range, home));
+    }
+  }
+
+  /** The copies to start now. To be called just before {@link #plan}. */
+  public List<RangeCopy> copies(long now, boolean awaited) {
+    List<RangeCopy> started = new ArrayList<>();
+    for (RangeCopy copy : List.copyOf(awaitedCopies.values())) {
+      if (suspected.test(copy.home.getName()) || copy.lags(now, patienceMillis(awaited))) {
+        stopAwaiting(copy);
+      } else if (copy.begin(now)) {
+        started.add(copy);
+      }
+    }
+    copies.addAll(started);
+    return started;
+  }
+
+  public void advanced(RangeCopy copy, long moreBytes, long now) {
+    copy.advanced(moreBytes, now);
+  }
+
+  public void arrived(RangeCopy copy, long digest, P piece) {
+    Map<Long, P> range = held.get(copy.range);
+    if (range != null) {
+      range.putIfAbsent(digest, piece);
+    }
+  }
+
+  /** Whether or not it brought everything. */
+  public void ended(RangeCopy copy) {
+    copies.remove(copy);
+    stopAwaiting(copy);
+  }
+
+  private void stopAwaiting(RangeCopy copy) {
+    awaitedCopies.remove(copy.range, copy);
+    runs.values().forEach(this::review);
+  }
+
+  /** By digest, all that is here of a range, for another home to copy. */
+  public Map<Long, P> gathered(int range) {
+    return new TreeMap<>(held.getOrDefault(range, Map.of()));
+  }
+
   /** Names the ranges to fetch. The pieces of all others are forgotten. */
   public void gather(Set<Integer> ranges) {
     boolean more = !held.keySet().containsAll(ranges);
     held.keySet().retainAll(ranges);
+    awaitedCopies.keySet().retainAll(ranges);
     ranges.forEach(range -> held.computeIfAbsent(range, _ -> new HashMap<>()));
     List.copyOf(more ? runs.values() : lacking).forEach(this::review);
   }
 
-  /** Fetches a range afresh, as one of its pieces could not be read. */
-  public void drop(int range) {
-    held.computeIfPresent(range, (_, _) -> new HashMap<>());
+  /** Fetches some pieces of a range afresh, and returns whether there were any such. */
+  public boolean drop(int range, Predicate<P> spoilt) {
+    Map<Long, P> pieces = held.get(range);
+    if (pieces == null || !pieces.values().removeIf(spoilt)) {
+      return false;
+    }
     runs.values().forEach(this::review);
+    return true;
   }
 
   /** The ranges that are gathered, or that a read is still bringing. */
   public Set<Integer> rangesInUse() {
     Set<Integer> ranges = new HashSet<>(held.keySet());
     reads.forEach(read -> read.wants.forEach(want -> ranges.addAll(want.ranges)));
+    copies.forEach(copy -> ranges.add(copy.range));
     return ranges;
   }
 
@@ -212,6 +272,7 @@ public final class FetchPlanner<P> {
     Map<Long, P> pieces = held.get(range);
     return lists.complete()
         && pieces != null
+        && !awaitedCopies.containsKey(range)
         && lacking.stream().allMatch(run -> pieces.containsKey(run.digest));
   }
 
@@ -227,8 +288,7 @@ public final class FetchPlanner<P> {
    * @param awaited whether a reduce is waiting
    */
   public List<Read> plan(long now, boolean awaited) {
-    double patience =
-        Math.max(LEAST_PATIENCE_MILLIS, USUAL_GAPS * usualGapMillis) * (awaited ? 1 : LEISURE);
+    double patience = patienceMillis(awaited);
     for (Read read : reads) {
       if (!read.overtaken && (read.outdated || now - read.advancedAt > patience)) {
         read.overtaken = true;
@@ -259,9 +319,13 @@ public final class FetchPlanner<P> {
     return started;
   }
 
+  private double patienceMillis(boolean awaited) {
+    return Math.max(LEAST_PATIENCE_MILLIS, USUAL_GAPS * usualGapMillis) * (awaited ? 1 : LEISURE);
+  }
+
   /** Whether nothing is being fetched or missing, so that only news can give it anything to do. */
   public boolean idle() {
-    return reads.isEmpty() && lacking.isEmpty() && lists.idle();
+    return reads.isEmpty() && awaitedCopies.isEmpty() && lacking.isEmpty() && lists.idle();
   }
 
   /** The read has brought a good deal more. */
@@ -381,7 +445,7 @@ public final class FetchPlanner<P> {
     List<Integer> missing = new ArrayList<>();
     held.forEach(
         (range, pieces) -> {
-          if (!pieces.containsKey(run.digest)) {
+          if (!pieces.containsKey(run.digest) && !awaitedCopies.containsKey(range)) {
             missing.add(range);
           }
         });
@@ -436,7 +500,14 @@ public final class FetchPlanner<P> {
     while (queue.hasNext() && read.wants.size() < MOST_RUNS_PER_READ) {
       Run run = queue.next();
       queue.remove();
-      read.wants.add(new Want(run.digest, run.object, missing(run)));
+      List<Integer> missing = missing(run);
+      if (missing.isEmpty()) {
+        // A copy that had been given up has brought it meanwhile.
+        run.holder = null;
+        settle(run);
+      } else {
+        read.wants.add(new Want(run.digest, run.object, missing));
+      }
     }
     holder.read = read;
     holder.known = true;

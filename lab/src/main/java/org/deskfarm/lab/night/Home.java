@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.MissedRuns;
 import org.deskfarm.format.wire.Request;
@@ -47,6 +48,9 @@ final class Home implements ModelTasks.Gatherer {
 
     long place;
 
+    /** Up to this place it is copied from another home, and misses only what that did. */
+    long copiedTo;
+
     Range(double share) {
       this.share = share;
     }
@@ -77,7 +81,7 @@ final class Home implements ModelTasks.Gatherer {
     this.station = station;
     pc = NightPc.of(station);
     stream = site.stream(job, band.getNumber());
-    stream.isGatheredBy(pc);
+    stream.isGatheredBy(pc, this);
     shares = site.shares(job);
     bandShare = shares.of(band);
     missed = MissedRuns.newBuilder().setJob(job).setBand(band.getNumber());
@@ -88,6 +92,23 @@ final class Home implements ModelTasks.Gatherer {
   public void order(List<Integer> numbers) {
     ordered = numbers;
     regather();
+  }
+
+  /** The bytes are charged as if they came from the depots. */
+  @Override
+  public void copyFrom(int number, Contact home) {
+    Home source = stream.homeOn(home.getName());
+    Range theirs = source == null || !source.isAwake() ? null : source.ranges.get(number);
+    if (theirs != null && !ranges.containsKey(number)) {
+      var range = new Range(theirs.share);
+      range.copiedTo = theirs.place;
+      range.missed.addAll(theirs.missed);
+      ranges.put(number, range);
+    }
+  }
+
+  private boolean isAwake() {
+    return pc.awake() && pc.station().equals(station);
   }
 
   void await(long attempt, int range, Consumer<Input> ready) {
@@ -230,7 +251,9 @@ final class Home implements ModelTasks.Gatherer {
 
   private void advance(Range range, long limit, double part) {
     long place = Math.max(range.place, limit - (long) ((limit - range.place) * (1 - part)));
-    range.missed.addAll(stream.outOfReach(range.place, place));
+    if (place > range.copiedTo) {
+      range.missed.addAll(stream.outOfReach(Math.max(range.place, range.copiedTo), place));
+    }
     range.place = place;
   }
 

@@ -87,6 +87,7 @@ final class RunStream {
   private boolean complete;
 
   // By floor: how many homes it has had, and from where they get their bytes.
+  private final Map<String, Home> homesByPc = new HashMap<>();
   private final int[] homesOn;
   private final List<ByDistance> arriving;
 
@@ -208,9 +209,14 @@ final class RunStream {
     site.flows.start(demand, done, done);
   }
 
-  void isGatheredBy(NightPc home) {
-    homesOn[home.floor]++;
+  void isGatheredBy(NightPc pc, Home home) {
+    homesOn[pc.floor]++;
     homes++;
+    homesByPc.put(pc.name(), home);
+  }
+
+  @Nullable Home homeOn(String pc) {
+    return homesByPc.get(pc);
   }
 
   /** Adds the links that a home's pieces come in by. */

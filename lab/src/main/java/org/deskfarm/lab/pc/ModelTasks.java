@@ -10,10 +10,12 @@ import org.deskfarm.core.node.Work;
 import org.deskfarm.core.transfer.PeerChooser;
 import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.ListPages;
 import org.deskfarm.format.wire.RunListing;
 import org.deskfarm.format.wire.StartAttempt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A modelled peer's attempts and gatherings, after {@code TaskHost}.
@@ -33,6 +35,9 @@ public abstract class ModelTasks<G extends ModelTasks.Gatherer> implements Work 
   public interface Gatherer {
     /** Names the ranges that the leader wants here. */
     void order(List<Integer> ranges);
+
+    /** Comes just before the order that names the range. */
+    default void copyFrom(int range, Contact home) {}
 
     void heard(RunListing news);
 
@@ -73,7 +78,11 @@ public abstract class ModelTasks<G extends ModelTasks.Gatherer> implements Work 
     for (Band band : order.getBandsList()) {
       List<Integer> ranges = KeyRanges.within(band, order.getRangesList());
       if (!ranges.isEmpty() || gatherers.getOrDefault(order.getJob(), Map.of()).containsKey(band)) {
-        gatherer(order.getJob(), band).order(ranges);
+        G gatherer = gatherer(order.getJob(), band);
+        order.getSourcesList().stream()
+            .filter(source -> ranges.contains(source.getRange()))
+            .forEach(source -> gatherer.copyFrom(source.getRange(), source.getHome()));
+        gatherer.order(ranges);
       }
     }
   }
@@ -93,6 +102,10 @@ public abstract class ModelTasks<G extends ModelTasks.Gatherer> implements Work 
     chooser.forget(job);
     gatherers.getOrDefault(job, Map.of()).values().forEach(Gatherer::close);
     gatherers.remove(job);
+  }
+
+  public final @Nullable G existingGatherer(long job, Band band) {
+    return gatherers.getOrDefault(job, Map.of()).get(band);
   }
 
   public final G gatherer(long job, Band band) {

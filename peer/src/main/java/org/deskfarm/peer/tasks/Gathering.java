@@ -1,5 +1,9 @@
 package org.deskfarm.peer.tasks;
 
+import org.deskfarm.format.wire.ReadGathered;
+import org.deskfarm.format.wire.RangeSource;
+import org.deskfarm.core.transfer.RangeCopy;
+import java.io.File;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -55,6 +59,7 @@ final class Gathering implements AutoCloseable {
   /** Each range's pieces go to a file of their own, unless there are more ranges than this. */
   private static final int MOST_FILES = 128;
 
+  private final long job;
   private final Band band;
   private final Requests requests;
   private final Path folder;
@@ -92,6 +97,7 @@ final class Gathering implements AutoCloseable {
       Path folder,
       PieceMemory pieceMemory) {
     memory = pieceMemory.newFolder();
+    this.job = job;
     this.band = band;
     this.requests = requests;
     this.folder = folder;
@@ -107,9 +113,10 @@ final class Gathering implements AutoCloseable {
   }
 
   /** Names the ranges to fetch ahead of their reduces. */
-  void order(List<Integer> ranges) {
+  void order(List<Integer> ranges, List<RangeSource> sources) {
     change(
         () -> {
+          sources.forEach(source -> planner.copyFrom(source.getRange(), source.getHome()));
           ordered = ranges;
           regather();
         });
@@ -119,14 +126,39 @@ final class Gathering implements AutoCloseable {
     change(() -> planner.heard(news));
   }
 
-  /** Forgets a range's pieces, as one of them could not be read. */
+  /** One of a range's pieces could not be read. If none has vanished, any may be damaged. */
   void drop(int range) {
+    change(
+        () -> {
+          if (!dropVanished(range)) {
+            planner.drop(range, _ -> true);
+          }
+        });
+  }
+
+  /** A piece of a run that this peer held lay in that copy, which the store may have given up. */
+  private boolean dropVanished(int range) {
+    Map<String, Boolean> gone = new HashMap<>();
+    if (!planner.drop(
+        range, piece -> gone.computeIfAbsent(piece.getFile(), file -> !new File(file).exists()))) {
+      return false;
+    }
     try {
       reader.forgetRemoved();
     } catch (IOException e) {
       fail(e);
     }
-    change(() -> planner.drop(range));
+    toPlan.signal();
+    return true;
+  }
+
+  List<Extent> gathered(int range) {
+    lock.lock();
+    try {
+      return List.copyOf(planner.gathered(range).values());
+    } finally {
+      lock.unlock();
+    }
   }
 
   /**
@@ -147,7 +179,7 @@ final class Gathering implements AutoCloseable {
             inUse.put(attempt, range);
             regather();
           });
-      for (long toldAt = now(); !planner.whole(range); ) {
+      for (long toldAt = now(); !planner.whole(range) || dropVanished(range); ) {
         if (failure != null) {
           throw failure;
         }
@@ -259,6 +291,9 @@ final class Gathering implements AutoCloseable {
         rangesChanged = false;
         matchFilesToRanges();
       }
+      for (RangeCopy copy : planner.copies(now(), waiting > 0)) {
+        reads.put(copy, PooledThread.start(() -> copy(copy)));
+      }
       for (FetchPlanner.Read read : planner.plan(now(), waiting > 0)) {
         reads.put(read, PooledThread.start(() -> read(read)));
       }
@@ -300,14 +335,51 @@ final class Gathering implements AutoCloseable {
     for (FetchPlanner.Want want : read.wants) {
       byRanges.computeIfAbsent(want.ranges(), _ -> new ArrayList<>()).add(want);
     }
-    boolean broken = false;
+    boolean broken =
+        breaks(
+            () -> {
+              for (List<FetchPlanner.Want> alike : byRanges.values()) {
+                read(read, alike);
+              }
+            });
+    progress(
+        () -> {
+          reads.remove(read);
+          planner.ended(read, broken, now());
+        });
+  }
+
+  private void copy(RangeCopy copy) {
+    var _ =
+        breaks(
+            () ->
+                reader.copy(
+                    copy.home,
+                    ReadGathered.newBuilder().setJob(job).setRange(copy.range).build(),
+                    copy.range - band.getFirstRange(),
+                    bytes -> {
+                      fetchedBytes.addAndGet(bytes);
+                      quietly(() -> planner.advanced(copy, bytes, now()));
+                    },
+                    piece -> quietly(() -> planner.arrived(copy, piece.getDigest(), piece))));
+    progress(
+        () -> {
+          reads.remove(copy);
+          planner.ended(copy);
+        });
+  }
+
+  private interface Transfer {
+    void run() throws IOException, InterruptedException;
+  }
+
+  /** Runs it, and returns whether the other end failed. */
+  private boolean breaks(Transfer transfer) {
     boolean mayUseMemory = memory.isInUse();
     try {
-      for (List<FetchPlanner.Want> alike : byRanges.values()) {
-        read(read, alike);
-      }
+      transfer.run();
     } catch (BulkStream.Broken | InterruptedException e) {
-      broken = true;
+      return true;
     } catch (IOException e) {
       // Another program may have filled the memory. The pieces are read again, to the disk.
       memory.giveUp();
@@ -317,12 +389,7 @@ final class Gathering implements AutoCloseable {
     } catch (RuntimeException e) {
       fail(e);
     }
-    boolean holderFailed = broken;
-    progress(
-        () -> {
-          reads.remove(read);
-          planner.ended(read, holderFailed, now());
-        });
+    return false;
   }
 
   private void read(FetchPlanner.Read read, List<FetchPlanner.Want> alike)

@@ -138,9 +138,13 @@ final class JobSpace {
     for (Band band : order.getBandsList()) {
       List<Integer> ranges = KeyRanges.within(band, order.getRangesList());
       if (!ranges.isEmpty() || gatherings.containsKey(band)) {
-        gathering(band).order(ranges);
+        gathering(band).order(ranges, order.getSourcesList());
       }
     }
+  }
+
+  synchronized List<Extent> gathered(int range) {
+    return gatherings.values().stream().flatMap(each -> each.gathered(range).stream()).toList();
   }
 
   /** A task failed through nobody's fault, so what it read may be damaged: fetch it afresh. */

@@ -1,5 +1,9 @@
 package org.deskfarm.peer.tasks;
 
+import org.deskfarm.format.wire.ReadGathered;
+import org.deskfarm.format.wire.Extent;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,7 +25,7 @@ public final class TaskHost implements Work {
   private final Tools tools;
   private final PcSensors sensors;
   private final Map<Long, PooledThread> attempts = new HashMap<>();
-  private final Map<Long, JobSpace> jobs = new HashMap<>();
+  private final Map<Long, JobSpace> jobs = new ConcurrentHashMap<>();
 
   /** Deletes whatever an earlier process left in the scratch space. */
   public TaskHost(Tools tools, PcSensors sensors) {
@@ -56,6 +60,12 @@ public final class TaskHost implements Work {
   @Override
   public void gather(Gather order) {
     space(order.getJob()).gather(order);
+  }
+
+  /** What this peer has of a range. Any thread may ask. */
+  public List<Extent> gathered(ReadGathered request) {
+    JobSpace space = jobs.get(request.getJob());
+    return space == null ? List.of() : space.gathered(request.getRange());
   }
 
   @Override

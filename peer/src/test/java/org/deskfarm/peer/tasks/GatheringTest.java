@@ -52,7 +52,7 @@ class GatheringTest {
                 folder,
                 noMemory())) {
       gathering.heard(RunListing.newBuilder().setName(1).setComplete(true).build());
-      gathering.order(List.of(0));
+      gathering.order(List.of(0), List.of());
       for (int range = 0; range < 3; range++) {
         gathering.await(range, range, _ -> {});
         // A range has a file only once reads were planned for it, as they are before each answer.

@@ -1,5 +1,7 @@
 package org.deskfarm.core.jobs.schedule;
 
+import static org.deskfarm.core.jobs.shuffle.Homes.Outlook.COLD_MILLIS;
+
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -43,6 +45,11 @@ final class ReducePlanner {
   private final Crossings crossings;
   private final Paces<WorkerState> paces;
 
+  private final ReduceRivals rivals;
+
+  /** Whether a cold worker would end its first reduce before the warm ones have done them all. */
+  private boolean coldWorkersPay = true;
+
   /** What reduces are fetching from other floors. */
   private long importingBytes;
 
@@ -68,14 +75,26 @@ final class ReducePlanner {
     this.costs = costs;
     this.speculator = speculator;
     this.crossings = crossings;
+    rivals = new ReduceRivals(job, context, homes, this::usualMillis);
   }
 
   void started(Attempt attempt) {
     importingBytes += importedBytes(attempt);
+    rivals.started(attempt);
   }
 
   void review(Collection<Attempt> attempts) {
     importingBytes = attempts.stream().mapToLong(this::importedBytes).sum();
+    rivals.review(attempts);
+    if (Tasks.bands(job.shuffle.allBands()).anyMatch(job.winners::mapsComplete)) {
+      int warmSlots =
+          context.workers().stream()
+              .filter(worker -> worker.onDuty() && !costs.isCold(worker))
+              .mapToInt(WorkerState::slots)
+              .sum();
+      int open = job.winners.reduceTasks() - job.winners.reduces().size();
+      coldWorkersPay = (open + warmSlots) * usualMillis() >= COLD_MILLIS * warmSlots;
+    }
     long now = context.now();
     Tasks.bands(job.shuffle.allBands())
         .filter(band -> !job.winners.mapsComplete(band) || !busyAt.containsKey(band))
@@ -104,9 +123,12 @@ final class ReducePlanner {
 
   /**
    * Whether this is queued behind a long reduce that is late, where no other peer could take its
-   * range.
+   * range, or which another has begun.
    */
   boolean isHeldUp(Attempt attempt) {
+    if (rivals.isOvertaken(attempt)) {
+      return true;
+    }
     return attempt.ahead
         && attempt.task.hasRange()
         && attempt.stage == Stage.QUEUED
@@ -117,7 +139,26 @@ final class ReducePlanner {
   /** A slow peer helps out only when nothing has finished for as long as it would take. */
   boolean mayHelp(WorkerState worker, long lullMillis) {
     double slowness = paces.slowness(worker);
-    return slowness < PLAINLY_SLOW || lullMillis >= slowness * usualMillis();
+    return (slowness < PLAINLY_SLOW || lullMillis >= slowness * usualMillis())
+        && !isTooCold(worker, lullMillis);
+  }
+
+  /** Nor does a second reduce queue behind a cold worker's first. */
+  private boolean isTooCold(WorkerState worker, long lullMillis) {
+    return costs.isCold(worker)
+        && lullMillis < COLD_MILLIS
+        && usualMillis() < COLD_MILLIS
+        && (!coldWorkersPay || worker.attempts.size() >= worker.slots());
+  }
+
+  private @Nullable Integer own(WorkerState worker, long lullMillis) {
+    if (!homes.areDoubled()) {
+      return homes.own(worker);
+    }
+    Integer range = isTooCold(worker, lullMillis) ? null : homes.own(worker);
+    return range == null && !costs.isCold(worker) && mayHelp(worker, lullMillis)
+        ? rivals.toJoin(worker)
+        : range;
   }
 
   private boolean keepsPace(WorkerState home) {
@@ -156,7 +197,7 @@ final class ReducePlanner {
     boolean slow = Math.max(speculator.reduces.meanMillis(), lullMillis) > SLOW_TASK_MILLIS;
     Integer range =
         switch (search) {
-          case LOCAL -> homes.own(worker);
+          case LOCAL -> own(worker, lullMillis);
           // A peer that has just come on duty would take longer over a range than its home.
           case ANYWHERE ->
               (worker.coldAmongOthers() && !slow && costs.warmerIdle(worker, true))

@@ -1,5 +1,7 @@
 package org.deskfarm.core.jobs.shuffle;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.HomeRole;
 import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.RangeSource;
 
 /**
  * Which peers gather each unfinished range, as those peers and the log are told. A peer that leaves
@@ -50,6 +53,9 @@ final class HomeTable {
 
   /** The ranges that get several homes, with an attempt on each, and how many. */
   private final Map<Integer, Integer> replicated = new HashMap<>();
+
+  /** By home, where it is to copy its new ranges from, until it has been told. */
+  private final Map<WorkerState, List<RangeSource>> sources = new HashMap<>();
 
   private boolean stale = true;
 
@@ -131,6 +137,7 @@ final class HomeTable {
   boolean left(WorkerState worker, long slackMillis) {
     List<Integer> ranges = List.copyOf(at(worker));
     boolean hadAny = evict(worker);
+    ranges = ranges.stream().filter(homeless::contains).toList();
     long cost = (long) (ranges.stream().mapToLong(sizes::bytes).sum() / GATHERED_BYTES_PER_MILLI);
     long wait = Math.min(Math.min(cost, slackMillis - cost), Timing.NAP_MILLIS);
     if (hadAny && wait > 0) {
@@ -170,9 +177,44 @@ final class HomeTable {
     return homes.computeIfAbsent(home, _ -> new TreeSet<>()).add(range);
   }
 
+  /** The same, for a range that it is to copy from another home. */
+  void addCopy(WorkerState home, int range, WorkerState source) {
+    add(home, range);
+    sources
+        .computeIfAbsent(home, _ -> new ArrayList<>())
+        .add(
+            RangeSource.newBuilder()
+                .setRange(range)
+                .setHome(source.session.info().getContact())
+                .build());
+  }
+
+  /** Looks at every home. */
+  List<WorkerState> homesOf(int range) {
+    return homes.entrySet().stream()
+        .filter(home -> home.getValue().contains(range))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** By range, how many of its homes answer, or may be on their way to this leader. */
+  int[] answeringHomes() {
+    int[] counts = new int[job.shuffle.ranges().count()];
+    homes.forEach(
+        (home, ranges) -> {
+          if (!home.session.quiet(context.now())) {
+            ranges.forEach(range -> counts[range]++);
+          }
+        });
+    inherited.values().forEach(ranges -> ranges.forEach(range -> counts[range]++));
+    return counts;
+  }
+
   boolean evict(WorkerState worker) {
     boolean hadAny = at(worker).stream().anyMatch(range -> job.winners.open(Tasks.reduce(range)));
-    homeless.addAll(at(worker));
+    at(worker).stream()
+        .filter(range -> homesOf(range).size() <= wanted(range))
+        .forEach(homeless::add);
     stale |= at(worker).stream().anyMatch(replicated::containsKey);
     if (homes.remove(worker) != null) {
       tell(worker);
@@ -232,7 +274,8 @@ final class HomeTable {
         Gather.newBuilder()
             .setJob(job.id())
             .addAllRanges(at(worker))
-            .addAllBands(job.shuffle.bands());
+            .addAllBands(job.shuffle.bands())
+            .addAllSources(requireNonNullElse(sources.remove(worker), List.of()));
     worker.order(JobOrder.newBuilder().setGather(gather));
   }
 }

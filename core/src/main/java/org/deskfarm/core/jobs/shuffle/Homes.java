@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.shuffle;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -36,7 +37,7 @@ public interface Homes {
       Predicate<WorkerState> measured,
       Predicate<WorkerState> cold) {
     /** A new worker's start and its slow first reduce (journal/a-real-storm.md). */
-    private static final double COLD_MILLIS = 5_000;
+    public static final double COLD_MILLIS = 5_000;
 
     private static final double MOST_COLD_RANGES = 4;
 
@@ -57,6 +58,12 @@ public interface Homes {
   void review(Outlook outlook);
 
   boolean isHome(WorkerState worker);
+
+  /** Whether ranges have second homes just now, since peers keep leaving. */
+  boolean areDoubled();
+
+  /** Those that it gathers, claimed or not. */
+  Collection<Integer> rangesOf(WorkerState worker);
 
   /** The range that this peer should reduce next, of those that it has gathered. */
   @Nullable Integer own(WorkerState worker);

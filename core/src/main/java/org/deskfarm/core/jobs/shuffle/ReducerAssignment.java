@@ -37,6 +37,7 @@ final class ReducerAssignment implements Homes {
   private final HomeTable table;
   private final HomeSettler settler;
   private final HomeMover mover;
+  final SecondHomes seconds;
   private final BooleanSupplier mayGather;
   private final Map<Integer, Integer> claims = new HashMap<>();
 
@@ -58,6 +59,7 @@ final class ReducerAssignment implements Homes {
     this.mayGather = mayGather;
     settler = new HomeSettler(job, context, bands, sizes, table);
     mover = new HomeMover(job, context, bands, sizes, table, this::claimed);
+    seconds = new SecondHomes(job, context, bands, sizes, table);
   }
 
   @Override
@@ -73,7 +75,9 @@ final class ReducerAssignment implements Homes {
     if (job.winners.mapped() > 0 && mayGather.getAsBoolean()) {
       Set<WorkerState> workers = new LinkedHashSet<>(outlook.onDuty());
       settler.settle(outlook, workers);
-      if (!filling) {
+      seconds.review(outlook);
+      // A range that moves leaves its pieces behind.
+      if (!filling && !seconds.areWanted()) {
         mover.balance(workers, outlook);
       }
     }
@@ -111,6 +115,16 @@ final class ReducerAssignment implements Homes {
   @Override
   public boolean contested(int range) {
     return claims.getOrDefault(range, 0) > 1;
+  }
+
+  @Override
+  public boolean areDoubled() {
+    return seconds.areWanted();
+  }
+
+  @Override
+  public Collection<Integer> rangesOf(WorkerState worker) {
+    return table.at(worker);
   }
 
   /** The largest range that waits for this peer. Those that a merge waits for go first. */

@@ -5,13 +5,16 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.core.transfer.ListReader;
+import org.deskfarm.core.transfer.RangeCopy;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.JobRequest;
@@ -31,9 +34,10 @@ final class ModelGathering implements ModelTasks.Gatherer {
 
   private record Waiter(int range, Consumer<List<FetchPlanner.Want>> whole) {}
 
+  private final long job;
   private final Band band;
   private final Station station;
-  private final Contents contents;
+  private final Office office;
   private final FetchPlanner<FetchPlanner.Want> planner;
   private final List<Waiter> waiters = new ArrayList<>();
   private List<Integer> ordered = List.of();
@@ -41,10 +45,11 @@ final class ModelGathering implements ModelTasks.Gatherer {
   private boolean closed;
   private boolean reporting;
 
-  ModelGathering(long job, Band band, Contact self, Station station, Contents contents) {
+  ModelGathering(long job, Band band, Contact self, Station station, Office office) {
+    this.job = job;
     this.band = band;
     this.station = station;
-    this.contents = contents;
+    this.office = office;
     planner =
         new FetchPlanner<>(
             job, band.getNumber(), self, station.chooser::isSuspect, station.loop.random());
@@ -56,6 +61,11 @@ final class ModelGathering implements ModelTasks.Gatherer {
   public void order(List<Integer> ranges) {
     ordered = ranges;
     regather();
+  }
+
+  @Override
+  public void copyFrom(int range, Contact home) {
+    planner.copyFrom(range, home);
   }
 
   /** Waits for the range's piece of every run, and returns the way to stop waiting. */
@@ -131,6 +141,7 @@ final class ModelGathering implements ModelTasks.Gatherer {
     if (closed) {
       return;
     }
+    planner.copies(station.loop.now(), !waiters.isEmpty()).forEach(this::copy);
     planner.plan(station.loop.now(), !waiters.isEmpty()).forEach(this::read);
     planner.asks(station.loop.now()).forEach(this::ask);
     report();
@@ -166,9 +177,29 @@ final class ModelGathering implements ModelTasks.Gatherer {
     }
   }
 
+  private void copy(RangeCopy copy) {
+    Supplier<Map<Long, FetchPlanner.Want>> gathered =
+        () -> {
+          ModelWork work = requireNonNull(office.works.get(copy.home.getName()));
+          ModelGathering source = work.existingGatherer(job, band);
+          return source == null ? Map.of() : source.planner.gathered(copy.range);
+        };
+    long bytes = 1 + gathered.get().values().stream().mapToLong(this::bytes).sum();
+    station.stream(
+        copy.home,
+        bytes,
+        _ -> Optional.of(gathered.get()),
+        found -> {
+          found.orElse(Map.of()).forEach((digest, piece) -> planner.arrived(copy, digest, piece));
+          fetchedBytes += found.isPresent() ? bytes : 0;
+          planner.ended(copy);
+          dispatch();
+        });
+  }
+
   private long bytes(FetchPlanner.Want want) {
     long rows =
-        contents.rows(want.object()).stream()
+        office.contents.rows(want.object()).stream()
             .filter(row -> want.ranges().contains(band.getFirstRange() + row.section()))
             .count();
     return 1 + rows * Contents.RECORD_BYTES;

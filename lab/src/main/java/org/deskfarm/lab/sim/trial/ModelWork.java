@@ -17,6 +17,7 @@ final class ModelWork extends ModelTasks<ModelGathering> {
     this.office = office;
     this.pc = pc;
     this.station = station;
+    office.works.put(pc.name(), this);
   }
 
   @Override
@@ -27,6 +28,6 @@ final class ModelWork extends ModelTasks<ModelGathering> {
 
   @Override
   protected ModelGathering newGatherer(long job, Band band) {
-    return new ModelGathering(job, band, pc.info.getContact(), station, office.contents);
+    return new ModelGathering(job, band, pc.info.getContact(), station, office);
   }
 }

@@ -1,7 +1,9 @@
 package org.deskfarm.lab.sim.trial;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -44,6 +46,8 @@ final class Office implements World {
   final List<Contact> seeds = new ArrayList<>();
 
   /** Every attempt that a peer has begun, oldest first. */
+  final Map<String, ModelWork> works = new HashMap<>();
+
   final List<ModelAttempt> attempts = new ArrayList<>();
 
   int forgetOrders;
