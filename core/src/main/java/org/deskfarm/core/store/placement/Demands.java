@@ -57,6 +57,9 @@ public final class Demands {
 
   public Demand of(long id) {
     ObjectPurpose kind = table.kind(id);
+    if (kind == ObjectPurpose.UNCOMMITTED && liveCopies.containsKey(id)) {
+      return Demand.PART;
+    }
     return kind == ObjectPurpose.MAP_OUTPUT
             || liveCopies.containsKey(id)
             || (table.pinned(id) && kind != ObjectPurpose.CODE)

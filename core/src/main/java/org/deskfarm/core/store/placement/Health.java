@@ -55,7 +55,7 @@ public record Health(
       return Need.THIN_COVER;
     }
     // A rescue only saves a rebuild. A running job reads the chunk sooner, or has read it already.
-    if (present == 1 && jobsDue && kind != ObjectPurpose.OUTPUT && demand != Demand.RUNNING_JOB) {
+    if (present == 1 && jobsDue && kind != ObjectPurpose.OUTPUT && !demand.ofRunningJob()) {
       return demand == Demand.TRASH ? null : Need.COVERED_LAST_COPY;
     }
     if (copies < wanted) {

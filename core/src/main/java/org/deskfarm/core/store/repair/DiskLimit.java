@@ -100,7 +100,7 @@ final class DiskLimit {
     if (need == Need.COVERED_LAST_COPY || need == Need.MOVE) {
       return room - growth >= RESERVE * data;
     }
-    boolean first = demand == Demand.RESULT || demand == Demand.RUNNING_JOB || need.protection();
+    boolean first = demand == Demand.RESULT || demand.ofRunningJob() || need.protection();
     double forResults = (double) RESCUES_PER_RESULT * demands.resultBytes();
     return room >= growth
         && (first || room > Math.clamp(forResults, LEAST_RESERVE * data, RESERVE * data));

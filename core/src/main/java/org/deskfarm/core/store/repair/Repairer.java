@@ -245,6 +245,7 @@ public final class Repairer {
     monitor.inspectWork(now);
     beginPasses(now);
     for (Need need : List.of(Need.LAST_COPY, Need.LAST_MAP_OUTPUT, Need.RENEWAL)) {
+      pass(queue.line(need, Demand.PART));
       pass(queue.line(need, Demand.RUNNING_JOB));
     }
     trace.tick(now);
@@ -294,7 +295,7 @@ public final class Repairer {
         monitor.inspect(id);
         continue;
       }
-      if (line.demand == Demand.RUNNING_JOB && sourcesAreBooked(id, line.need)) {
+      if (line.demand.ofRunningJob() && sourcesAreBooked(id, line.need)) {
         // A lost depot leaves hundreds of these, which must not hide those that could start.
         queue.put(id, line);
         continue;
