@@ -20,7 +20,8 @@ final class JobEventLog {
     DEALT("has its first task from this leader"),
     WON("has its first result under this leader"),
     MAPPED("has all its maps"),
-    FINISHED("has all its results");
+    FINISHED("has all its results"),
+    ANNOUNCED("is known to its holders as committed");
 
     private final String text;
 

@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.schedule;
 
+import org.deskfarm.format.wire.JobState;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -468,8 +469,22 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     abandon();
     context.eligible.spareAgain(job);
     commit.close();
-    exchange.close();
     attempts.clear();
+    if (job.history.state() == JobState.COMMITTED && job.publishes()) {
+      // Its client's answer waits for the tags, which neither this thread nor the disks may delay.
+      context.store.confirmations().whenAnnounced(this::announced);
+    } else {
+      tidyUp();
+    }
+  }
+
+  private void announced() {
+    events.passed(Milestone.ANNOUNCED);
+    context.loop.execute(this::tidyUp);
+  }
+
+  private void tidyUp() {
+    exchange.close();
     context.everyWorker().forEach(worker -> worker.forget(job.id(), begunAt));
   }
 

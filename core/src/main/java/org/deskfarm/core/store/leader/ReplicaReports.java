@@ -39,7 +39,7 @@ import org.deskfarm.format.wire.StoreRecord;
 
 /** The leader's dealings with the peers as holders: admits them, hears their events, frees disk. */
 final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.Watcher {
-  private record Discarded(long id, List<PeerRecord> holders, ObjectPurpose kind) {}
+  private record Discarded(long id, List<PeerRecord> holders, ObjectPurpose kind, long at) {}
 
   private static final long BARRED_MILLIS = 100;
   private static final long SHARED_ENTRY_MILLIS = 60;
@@ -150,7 +150,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
   @Override
   public void discarded(long object, List<PeerRecord> holders) {
     repairer.discarded(object);
-    discarded.add(new Discarded(object, holders, catalogue.objects.kind(object)));
+    discarded.add(new Discarded(object, holders, catalogue.objects.kind(object), recorder.loop().now()));
   }
 
   @Override
@@ -158,8 +158,14 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
     tagger.confirmations.published(commit, preparation);
   }
 
-  /** Frees garbage at once on the peers that are here. Reconciling finds all that this misses. */
+  /**
+   * Frees garbage on the peers that are here. Reconciling finds all that this misses. A job's runs
+   * wait a moment for the tags that its client waits for, which would queue behind their removal.
+   */
   void deleteDiscarded() {
+    if (discarded.isEmpty() || tagger.confirmations.holdsAnswersSince(discarded.element().at)) {
+      return;
+    }
     var deletes = new LinkedHashMap<Member, LongList>();
     var uncommitted = new LinkedHashMap<Member, LongList>();
     var purged = new LongArrayList();

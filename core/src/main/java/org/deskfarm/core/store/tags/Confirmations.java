@@ -224,6 +224,11 @@ public final class Confirmations {
     ended.run();
   }
 
+  /** Whether answers wait for the tags of a commit that may have been made at that time. */
+  public boolean holdsAnswersSince(long time) {
+    return !announcing.isEmpty() && loop.now() - time < LONGEST_HOLD_MILLIS;
+  }
+
   private void release(Wait announcement) {
     Objects.requireNonNullElse(announcing.remove(announcement), List.<Runnable>of())
         .forEach(Runnable::run);
