@@ -29,6 +29,9 @@ import org.deskfarm.format.wire.RangeSource;
 final class HomeTable {
   static final double GATHERED_BYTES_PER_MILLI = 50_000;
 
+  /** Once the maps are done, a peer has its port to itself. */
+  static final double PORT_BYTES_PER_MILLI = 110_000;
+
   /** A range of this many times the mean size is placed by itself. */
   private static final int OUTSIZED = 2;
 

@@ -27,9 +27,6 @@ final class ReducerAssignment implements Homes {
   /** Fetched in about a second, which beats waiting for another job's task. */
   private static final long QUICK_BYTES = 50_000_000;
 
-  /** Once the maps are done, a peer has its port to itself. */
-  private static final double PORT_BYTES_PER_MILLI = 110_000;
-
   private final LoggedJob job;
   private final SchedulerContext context;
   private final Bands bands;
@@ -172,7 +169,7 @@ final class ReducerAssignment implements Homes {
         boolean behind =
             ((!worker.hasRoom(job.taskMemory(), now)
                         && (slow
-                            || delay > bytes / PORT_BYTES_PER_MILLI
+                            || delay > bytes / HomeTable.PORT_BYTES_PER_MILLI
                             || (bytes < QUICK_BYTES && !working(worker))))
                     || queue.size() > worker.slots())
                 && !fetching(worker);
