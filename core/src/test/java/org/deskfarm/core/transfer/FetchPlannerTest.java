@@ -167,6 +167,56 @@ class FetchPlannerTest {
     assertThat(onlyRead(0).holder).isEqualTo(FAR);
   }
 
+  @Test
+  void onlyWhatAnotherHomeLacksOfARangeIsReadFromTheRuns() {
+    learn(1, true, ListPage.newBuilder().addShelves(run(10, 100)).addShelves(run(20, 200, NEAR)));
+    RangeCopy copy = copyRangeFour();
+    assertThat(planner.plan(0, true)).isEmpty();
+    assertThat(planner.whole(4)).isFalse();
+
+    planner.arrived(copy, 10, 100L);
+    planner.ended(copy);
+    assertThat(planner.whole(4)).isFalse();
+    finish(onlyRead(0));
+
+    assertThat(planner.whole(4)).isTrue();
+    assertThat(planner.pieces(4)).containsExactly(100L, 200L);
+  }
+
+  @Test
+  void aCopyThatTricklesIsOvertakenByReadsOfTheRuns() {
+    learn(1, true, ListPage.newBuilder().addShelves(run(10, 100, NEAR)));
+    RangeCopy copy = copyRangeFour();
+    for (long now = 500; now <= 3_000; now += 500) {
+      planner.advanced(copy, 1_000, now);
+      assertThat(planner.copies(now, true)).isEmpty();
+    }
+
+    finish(onlyRead(3_000));
+
+    assertThat(planner.whole(4)).isTrue();
+  }
+
+  @Test
+  void aPieceThatIsDroppedIsTheOnlyOneToBeReadAgain() {
+    learn(
+        1,
+        true,
+        ListPage.newBuilder().addShelves(run(10, 100, NEAR)).addShelves(run(20, 200, NEAR)));
+    finish(onlyRead(0));
+
+    assertThat(planner.drop(3, piece -> piece == 200)).isTrue();
+
+    assertThat(planner.whole(3)).isFalse();
+    assertThat(onlyRead(0).wants).extracting(FetchPlanner.Want::object).containsExactly(200L);
+  }
+
+  private RangeCopy copyRangeFour() {
+    planner.copyFrom(4, FAR);
+    planner.gather(Set.of(4));
+    return planner.copies(0, true).getFirst();
+  }
+
   private FetchPlanner.Read onlyRead(long now) {
     List<FetchPlanner.Read> reads = planner.plan(now, true);
     assertThat(reads).hasSize(1);

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.ReadGathered;
 import org.deskfarm.transfer.Fetched;
 import org.deskfarm.transfer.ObjectSlice;
 import org.deskfarm.transfer.RunReader;
@@ -55,6 +56,56 @@ class RunReadingTest extends OfficeTest {
         }
       }
     }
+  }
+
+  @Test
+  void anotherHomeCopiesWhatIsLeftOfTheGatheredPiecesAndNoDamagedOne() throws Exception {
+    open("aaaaa");
+    var random = new Random(2);
+    List<Sample> runs = new ArrayList<>();
+    for (int map = 0; map < 30; map++) {
+      runs.add(Sample.of(10, random.nextInt(map % 8 == 0 ? 1_200_000 : 60_000)));
+      office.putOn(runs.getLast(), 0, 1, map % 10 == 3 ? 3 : 2);
+    }
+    try (RunReader reader = reader()) {
+      read(reader, runs, 1);
+      List<Extent> gathered =
+          found.values().stream()
+              .map(piece -> piece.toBuilder().setDigest(-piece.getObject()).build())
+              .toList();
+      peer(3).storage.server().findGatheredWith(_ -> gathered);
+      Files.delete(peer(3).fileOf(runs.remove(13).id()));
+
+      Map<ObjectSlice, Extent> copied = copy(runs);
+      assertThat(copied).hasSize(runs.size());
+      assertThat(copied.values()).allMatch(piece -> piece.getDigest() == -piece.getObject());
+
+      peer(3).rot(runs.get(3).id(), found.get(runs.get(3).piece(1)).getPosition() + 100);
+      assertThat(copy(runs)).doesNotContainKey(runs.get(3).piece(1));
+    }
+  }
+
+  /** Section 1, from peer 3 to peer 4. All that arrives must be right. */
+  private Map<ObjectSlice, Extent> copy(List<Sample> runs) throws Exception {
+    Map<Long, Extent> arrived = new HashMap<>();
+    Map<ObjectSlice, Extent> pieces = new HashMap<>();
+    Path file = peer(4).root.resolve("copied");
+    try (RunReader reader =
+        peer(4).storage.transfers(office).runReader(_ -> file, RunReader.Memory.NONE)) {
+      reader.copy(
+          peer(3).contact,
+          ReadGathered.getDefaultInstance(),
+          1,
+          _ -> {},
+          piece -> arrived.put(piece.getObject(), piece));
+      for (Sample run : runs) {
+        if (arrived.containsKey(run.id())) {
+          pieces.put(run.piece(1), arrived.get(run.id()));
+          run.assertInFiles(new Fetched<>(pieces, List.of()), 1);
+        }
+      }
+    }
+    return pieces;
   }
 
   @Test
