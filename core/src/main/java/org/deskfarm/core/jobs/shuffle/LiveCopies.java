@@ -29,6 +29,8 @@ final class LiveCopies {
   /** A larger map costs much to run again whatever its input, and its runs cost much to copy. */
   private static final int FEW_SPLITS = 4;
 
+  private static final int FEW_CHUNKS = 4;
+
   private final Loop loop;
   private final LoggedJob job;
   private final ObjectLocations store;
@@ -50,8 +52,14 @@ final class LiveCopies {
         });
   }
 
+  /** While peers go fast, a small part gets one more copy: the job's end would wait for its rerun. */
   void entered(Winner winner) {
-    keep(winner, wanted);
+    boolean precious =
+        winner.getTask().hasRange()
+            && winner.getOutput().getChunksCount() <= FEW_CHUNKS
+            && !job.spec.hasLiveCopies()
+            && store.departureRate() >= PERILOUS_RATE;
+    keep(winner, precious ? wanted + 1 : wanted);
   }
 
   void ousted(Winner winner) {
