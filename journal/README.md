@@ -135,6 +135,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [Depots list their runs, in place of the leader's feed](depots-list-runs.md)
 - [Holders that replace each other in a storm](healing-shelves.md): it won in the model, and stalled a real job
 - [Short tails](short-tails.md): homes by measured pace, and when reduces start
+- [Second homes](second-homes.md): in a storm a range is copied from its home, and not gathered afresh
 - [Rebuilding from the first blocks that arrive](rebuild-race.md)
 - [One real storm, second by second](a-real-storm.md)
 - [The shuffle's layout](shuffle-layout.md), whole or striped, and what syncing it costs

@@ -1,20 +1,21 @@
 package org.deskfarm.transfer;
 
 import static java.util.stream.Collectors.groupingBy;
-import org.deskfarm.format.wire.GatheredRuns;
-import org.deskfarm.format.wire.Extent;
-import java.nio.file.NoSuchFileException;
-import java.util.Comparator;
-import java.util.Map;
+
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ObjectIndex;
+import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.GatheredRuns;
 import org.deskfarm.format.wire.ReadObject;
 import org.deskfarm.format.wire.ReadObjects;
 import org.deskfarm.format.wire.SectionRange;

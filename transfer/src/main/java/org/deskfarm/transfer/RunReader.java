@@ -1,8 +1,5 @@
 package org.deskfarm.transfer;
 
-import org.deskfarm.format.wire.ReadGathered;
-import org.deskfarm.format.wire.GatheredRuns;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -11,11 +8,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.GatheredRuns;
+import org.deskfarm.format.wire.ReadGathered;
 import org.deskfarm.format.wire.ReadPieces;
 import org.deskfarm.format.wire.TransferRequest;
 import org.deskfarm.net.BulkStream;
@@ -102,14 +102,19 @@ public final class RunReader implements Closeable {
    * @throws BulkStream.Broken if the home fails; any other exception is this peer's own fault
    */
   public void copy(
-      Contact home, ReadGathered range, int section, LongConsumer progress, Consumer<Extent> arrived)
+      Contact home,
+      ReadGathered range,
+      int section,
+      LongConsumer progress,
+      Consumer<Extent> arrived)
       throws IOException, InterruptedException {
     try (BulkStream stream = holders.open(home, TransferRequest.newBuilder().setGathered(range))) {
       GatheredRuns runs = GatheredRuns.parseFrom(stream.receiveMessage());
       long[] objects = new long[runs.getObjectsCount()];
       Arrays.setAll(objects, runs::getObjects);
       Arrivals arrivals =
-          (run, pieces) -> arrived.accept(pieces.getFirst().setDigest(runs.getDigests(run)).build());
+          (run, pieces) ->
+              arrived.accept(pieces.getFirst().setDigest(runs.getDigests(run)).build());
       try (var receiver =
           new PieceReceiver(stream, files, this::place, new int[] {section}, progress, arrivals)) {
         receiver.receive(objects);

@@ -1,20 +1,20 @@
 package org.deskfarm.transfer;
 
-import org.deskfarm.core.env.Identity;
-import org.deskfarm.format.wire.ReadGathered;
-import org.deskfarm.format.wire.Extent;
-import java.util.function.Function;
-import java.util.List;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.CheckObjects;
 import org.deskfarm.format.wire.CheckReport;
 import org.deskfarm.format.wire.DirectResult;
 import org.deskfarm.format.wire.DirectTask;
+import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.ReadGathered;
 import org.deskfarm.format.wire.ReadPieces;
 import org.deskfarm.format.wire.TransferRequest;
 import org.deskfarm.format.wire.WriteObject;

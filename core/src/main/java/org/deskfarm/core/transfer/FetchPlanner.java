@@ -132,7 +132,6 @@ public final class FetchPlanner<P> {
   private final Set<Holder> queued = new LinkedHashSet<>();
   private final List<Read> reads = new ArrayList<>();
 
-
   /** By range, the copy that its reads wait for; and all that are running, awaited or not. */
   private final Map<Integer, RangeCopy> awaitedCopies = new TreeMap<>();
 

@@ -40,6 +40,7 @@ public final class RangeCopy {
   }
 
   boolean lags(long now, double patienceMillis) {
-    return begun && now - Math.min(advancedAt, begunAt + bytes / LEAST_BYTES_PER_MILLI) > patienceMillis;
+    return begun
+        && now - Math.min(advancedAt, begunAt + bytes / LEAST_BYTES_PER_MILLI) > patienceMillis;
   }
 }

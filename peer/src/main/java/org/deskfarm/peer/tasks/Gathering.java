@@ -1,12 +1,9 @@
 package org.deskfarm.peer.tasks;
 
-import org.deskfarm.format.wire.ReadGathered;
-import org.deskfarm.format.wire.RangeSource;
-import org.deskfarm.core.transfer.RangeCopy;
-import java.io.File;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +24,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.core.transfer.ListReader;
+import org.deskfarm.core.transfer.RangeCopy;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Contact;
@@ -35,6 +33,8 @@ import org.deskfarm.format.wire.JobReply;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.ListPages;
 import org.deskfarm.format.wire.MissedRuns;
+import org.deskfarm.format.wire.RangeSource;
+import org.deskfarm.format.wire.ReadGathered;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.RunListing;
 import org.deskfarm.net.BulkStream;

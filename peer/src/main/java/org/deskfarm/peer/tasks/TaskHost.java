@@ -1,18 +1,18 @@
 package org.deskfarm.peer.tasks;
 
-import org.deskfarm.format.wire.ReadGathered;
-import org.deskfarm.format.wire.Extent;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.deskfarm.core.node.Sensors;
 import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.core.node.Work;
 import org.deskfarm.engine.process.Folders;
+import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.ListPages;
+import org.deskfarm.format.wire.ReadGathered;
 import org.deskfarm.format.wire.RunListing;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.Task;

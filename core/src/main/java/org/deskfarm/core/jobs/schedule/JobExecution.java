@@ -1,6 +1,5 @@
 package org.deskfarm.core.jobs.schedule;
 
-import org.deskfarm.format.wire.JobState;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +22,7 @@ import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.PurityVerdict;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.Span;

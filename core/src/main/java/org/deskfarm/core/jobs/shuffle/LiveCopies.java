@@ -52,7 +52,9 @@ final class LiveCopies {
         });
   }
 
-  /** While peers go fast, a small part gets one more copy: the job's end would wait for its rerun. */
+  /**
+   * While peers go fast, a small part gets one more copy: the job's end would wait for its rerun.
+   */
   void entered(Winner winner) {
     boolean precious =
         winner.getTask().hasRange()

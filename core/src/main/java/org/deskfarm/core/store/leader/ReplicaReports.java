@@ -150,7 +150,8 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
   @Override
   public void discarded(long object, List<PeerRecord> holders) {
     repairer.discarded(object);
-    discarded.add(new Discarded(object, holders, catalogue.objects.kind(object), recorder.loop().now()));
+    discarded.add(
+        new Discarded(object, holders, catalogue.objects.kind(object), recorder.loop().now()));
   }
 
   @Override
