@@ -26,6 +26,13 @@ final class HeldMaps {
     lowWater = unbegun.size() / 2;
   }
 
+  void hurry(long attempt) {
+    StartAttempt order = unbegun.get(attempt);
+    if (order != null) {
+      unbegun.putFirst(attempt, order);
+    }
+  }
+
   void takeBack(long attempt) {
     unbegun.remove(attempt);
   }

@@ -131,6 +131,7 @@ public final class TaskSlots {
   void obey(JobOrder order) {
     switch (order.getKindCase()) {
       case START -> accept(order.getStart());
+      case HURRY -> held.hurry(order.getHurry());
       case RETIRE -> retire(order.getRetire());
       case GATHER -> {
         jobs.put(order.getGather().getJob(), order.getGather());

@@ -1,5 +1,6 @@
 package org.deskfarm.lab.pc;
 
+import org.deskfarm.core.transfer.RenewalQueue;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +30,8 @@ public class ModelStorage extends DiskOrders {
   private final Turns turns = new Turns(MOST_ACQUIRED_AT_ONCE);
   private final Set<ModelAcquisition> acquisitions = new LinkedHashSet<>();
 
+  private final RenewalQueue renewals = new RenewalQueue();
+
   /** Sessions are numbered from 1, and each ends before the next opens. */
   private long lastEndedSession;
 
@@ -53,7 +56,7 @@ public class ModelStorage extends DiskOrders {
     station.avoid(peer);
   }
 
-  /** Drops the orders that have not begun. Copies that are on their way still arrive. */
+  /** Drops the orders that have not begun, but for renewals. Copies that are on their way still arrive. */
   @Override
   public final void sessionEnded() {
     lastEndedSession++;
@@ -73,15 +76,34 @@ public class ModelStorage extends DiskOrders {
 
   @Override
   protected final void acquire(Acquire order) {
+    observer.acquiring(order);
+    if (order.getCopiesLeft() > 0) {
+      renewals.add(order);
+      renewMore();
+      return;
+    }
     var acquisition = new ModelAcquisition(station, this, order);
     acquisitions.add(acquisition);
-    observer.acquiring(order);
     turns.take(
         acquisition::run,
         () -> {
           acquisitions.remove(acquisition);
           announce(order.getObject().getId());
         });
+  }
+
+  private void renewMore() {
+    for (Acquire order : renewals.takeDue()) {
+      var acquisition = new ModelAcquisition(station, this, order);
+      acquisitions.add(acquisition);
+      acquisition.run(
+          () -> {
+            acquisitions.remove(acquisition);
+            renewals.ended(order.getObject().getId());
+            announce(order.getObject().getId());
+            station.loop.execute(this::renewMore);
+          });
+    }
   }
 
   @Override
@@ -91,6 +113,9 @@ public class ModelStorage extends DiskOrders {
         observer.obeyedAnEndedSession(object, pc.name());
       }
       acquisitions.forEach(each -> each.cancelIfOf(object));
+      if (renewals.cancel(object)) {
+        announce(object);
+      }
       if (disk.holds(object)) {
         disk.deleteUnsynced(object, station.world.timeline().millis());
         observer.deleted(object, pc.name());

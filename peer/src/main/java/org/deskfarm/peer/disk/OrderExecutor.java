@@ -1,5 +1,8 @@
 package org.deskfarm.peer.disk;
 
+import org.deskfarm.core.transfer.RenewalQueue;
+import org.deskfarm.format.wire.Acquire;
+import java.util.Collection;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,6 +46,9 @@ final class OrderExecutor {
   private final Queue<Acquisition> waiting = new ArrayDeque<>();
   private final List<Acquisition> running = new ArrayList<>();
 
+  private final RenewalQueue renewals = new RenewalQueue();
+  private final List<Acquisition> renewing = new ArrayList<>();
+
   /** The first is being read. They take turns, and never hold up a copy that is to be fetched. */
   private final Deque<Long> unverified = new ArrayDeque<>();
 
@@ -72,7 +78,11 @@ final class OrderExecutor {
         store.unlinkUnlessHeld(order.getDelete().getSetAsideList(), background);
       }
       case ACQUIRE -> {
-        waiting.add(new Acquisition(order.getAcquire(), store, holders));
+        if (order.getAcquire().getCopiesLeft() > 0) {
+          renewals.add(order.getAcquire());
+        } else {
+          waiting.add(new Acquisition(order.getAcquire(), store, holders));
+        }
         startMore();
       }
       case VERIFY -> {
@@ -107,6 +117,10 @@ final class OrderExecutor {
     }
   }
 
+  synchronized void dropRenewals() {
+    renewals.clear();
+  }
+
   synchronized void dropUnstarted() {
     waiting.clear();
     while (unverified.size() > 1) {
@@ -116,7 +130,9 @@ final class OrderExecutor {
 
   private void delete(List<Long> ids) {
     Set<Long> doomed = Set.copyOf(ids);
-    Stream.concat(waiting.stream(), running.stream())
+    ids.stream().filter(renewals::cancel).forEach(holdings::answerAcquire);
+    Stream.of(waiting, running, renewing)
+        .flatMap(Collection::stream)
         .filter(acquisition -> doomed.contains(acquisition.id()))
         .forEach(Acquisition::cancel);
     store.delete(ids, background);
@@ -167,6 +183,11 @@ final class OrderExecutor {
       running.add(next);
       background.execute(() -> run(next));
     }
+    for (Acquire order : renewals.takeDue()) {
+      var next = new Acquisition(order, store, holders);
+      renewing.add(next);
+      background.execute(() -> run(next));
+    }
   }
 
   private void run(Acquisition acquisition) {
@@ -182,6 +203,9 @@ final class OrderExecutor {
   private synchronized void finished(Acquisition acquisition) {
     holdings.answerAcquire(acquisition.id());
     running.remove(acquisition);
+    if (renewing.remove(acquisition)) {
+      renewals.ended(acquisition.id());
+    }
     startMore();
   }
 }

@@ -210,7 +210,7 @@ public final class PeerStorage implements Storage, Closeable {
     holders.officeHas(peers);
   }
 
-  /** Drops the orders that have not begun. Copies that are on their way still arrive. */
+  /** Drops the orders that have not begun, but for renewals. Copies that are on their way still arrive. */
   @Override
   public void sessionEnded() {
     orders.dropUnstarted();
@@ -256,6 +256,7 @@ public final class PeerStorage implements Storage, Closeable {
   @Override
   public void close() throws IOException {
     orders.dropUnstarted();
+    orders.dropRenewals();
     background.shutdownNow();
     background.close();
     tags.close();

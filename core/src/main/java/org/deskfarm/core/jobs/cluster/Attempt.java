@@ -36,6 +36,9 @@ public final class Attempt {
   /** Its peer tells of it with heartbeats, and not as things happen. */
   public boolean leased;
 
+  /** Its peer has been told to begin it ahead of the rest of its lease. */
+  public boolean hurried;
+
   /** The winning attempt that this one is to replace, or 0. */
   public final long replaces;
 

@@ -118,6 +118,15 @@ final class MapLeases {
     byId.put(map.id, map);
   }
 
+  /** Returns whether it is still leased. */
+  boolean moveToFront(Attempt map) {
+    boolean leased = byId.containsKey(map.id);
+    if (leased) {
+      leaseOf(map.worker).maps.addFirst(map);
+    }
+    return leased;
+  }
+
   /** Returns whether it was leased until now. */
   boolean remove(Attempt map) {
     if (byId.remove(map.id) == null) {

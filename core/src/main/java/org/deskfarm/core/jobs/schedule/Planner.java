@@ -71,6 +71,7 @@ final class Planner {
   final TaskClaims claims;
   final Doubts doubts;
   final MapLeases leases;
+  private final ScarceMaps scarceMaps;
   final SplitIndex index;
   final Homes homes;
   final Bands bands;
@@ -131,6 +132,7 @@ final class Planner {
     speculator = new Speculator(sizer, this::bytes);
     quota = new AttemptQuota(job.id(), speculator, this::bytes);
     leases = new MapLeases(job.id(), context, speculator::mapsAreShort);
+    scarceMaps = new ScarceMaps(leases, split -> index.holders(split).size());
     merges = new DueMerges(job);
 
     reduces =
@@ -463,6 +465,7 @@ final class Planner {
     maps.review(backlog);
     crossings.review(attempts, leases.all());
     reduces.review(attempts);
+    scarceMaps.review(context.store.departureRate());
     rebuildLimit.review(attempts, context.slots(), context.store.departureRate());
     homes.review(
         new Homes.Outlook(

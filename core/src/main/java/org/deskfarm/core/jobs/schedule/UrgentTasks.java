@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The reruns and retries of one job, which go ahead of its other tasks: when, and on which peer.
  */
 final class UrgentTasks {
+  private static final boolean PLAIN = Boolean.getBoolean("storm.plainReruns");
   private static final long STILL_REBUILD_MILLIS = 5_000;
 
   private static final int MOST_RERUNS_PER_SLOT = 4;
@@ -45,7 +46,7 @@ final class UrgentTasks {
 
   /** How many tasks a slot may have at once, while more lost maps are due than there are slots. */
   int rerunsPerSlot() {
-    return !speculator.mapsAreShort()
+    return PLAIN || !speculator.mapsAreShort()
         ? 1
         : Math.min(
             MOST_RERUNS_PER_SLOT, 1 + 2 * claims.reruns.size() / Math.max(1, context.slots()));
@@ -59,7 +60,7 @@ final class UrgentTasks {
         .urgent()
         .filter(
             task ->
-                claims.retries.contains(task)
+                PLAIN || claims.retries.contains(task)
                     ? rebuildLimit.admits(task)
                     : rebuildLimit.admitsRerun(task))
         .filter(task -> wanted.test(task) && isFor(worker, task) && runnable(task))

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.leader;
 
+import org.deskfarm.format.wire.Departure;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -137,6 +138,9 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
       reconcilers.remove(member);
       repairer.left(member.peer);
       tagger.left(member);
+      if (session.departure() != Departure.NOT_KNOWN) {
+        repairer.renewAtOnce();
+      }
     }
   }
 
@@ -267,7 +271,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
             repairBytes,
             () -> {
               repairer.underway.acquired(member, object.getId());
-              if (member.acquiring == 0 && sessionManager.settled()) {
+              if (member.acquiring == 0 && member.renewingBytes == 0 && sessionManager.settled()) {
                 repairer.passEarly();
               }
             });

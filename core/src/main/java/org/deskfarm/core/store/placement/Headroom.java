@@ -38,7 +38,7 @@ public final class Headroom {
   /** Whether the peer can take optional objects of this size, beside those that it is fetching. */
   public boolean hasSpare(Member member, long size) {
     double kept = low(member) * HIGH_WATERMARK / LOW_WATERMARK;
-    return member.freeBytes() - size * (1 + member.acquiring) > kept;
+    return member.freeBytes() - member.renewingBytes - size * (1 + member.acquiring) > kept;
   }
 
   /** What its disk can hold, and still have this room. */

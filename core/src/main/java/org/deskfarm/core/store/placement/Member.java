@@ -65,6 +65,11 @@ public final class Member {
   /** How many copies it has been ordered to acquire, and has not yet answered for. */
   public int acquiring;
 
+  /** The runs that it is to renew besides, as a depot; and those that depots are to get from it. */
+  public long renewingBytes;
+
+  public long sendingBytes;
+
   /** Until then, its disk is booked for reading copies through before others are trimmed. */
   public long verifyingUntil = Long.MIN_VALUE;
 

@@ -68,8 +68,11 @@ public final class Budget {
   }
 
   boolean canSend(Member source, long bytes, long now) {
-    double oneRead = bytes * 8_000.0 / bitsPerSecond(Tier.MACHINE, source);
-    return free(Lane.of(Tier.MACHINE, true, source), oneRead, now);
+    return free(Lane.of(Tier.MACHINE, true, source), millisThroughPort(source, bytes), now);
+  }
+
+  double millisThroughPort(Member member, long bytes) {
+    return bytes * 8_000.0 / bitsPerSecond(Tier.MACHINE, member);
   }
 
   boolean canReceive(Member target, long now) {

@@ -69,6 +69,17 @@ public final class PendingRepairs {
     return transfers.containsKey(id) || resting.contains(id);
   }
 
+  /** Null unless a depot is to renew this run. */
+  @Nullable RepairTask renewalOf(long id) {
+    Transfer transfer = transfers.get(id);
+    return transfer == null || transfer.repairTask.copiesLeft == 0 ? null : transfer.repairTask;
+  }
+
+  /** For an order that another replaces. */
+  void forget(RepairTask repairTask) {
+    var _ = end(repairTask.target, repairTask.id);
+  }
+
   List<PeerRecord> targets(LongStream objects) {
     return objects
         .filter(transfers::containsKey)
@@ -95,7 +106,7 @@ public final class PendingRepairs {
     repairTask.deliveries.forEach(
         (id, to) ->
             transfers.put((long) id, new Transfer(id, to, repairTask, size, repair, deadline)));
-    repairTask.target.acquiring++;
+    repairTask.count(1, size);
     bytes += size * (1 + repairTask.deliveries.size());
   }
 
@@ -196,7 +207,7 @@ public final class PendingRepairs {
       return null;
     }
     transfers.remove(id);
-    member.acquiring -= transfer.delivered() ? 0 : 1;
+    transfer.repairTask.count(transfer.delivered() ? 0 : -1, transfer.bytes);
     bytes -= transfer.bytes;
     return transfer;
   }

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.repair;
 
+import org.deskfarm.core.transfer.RenewalQueue;
 import java.util.List;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Need;
@@ -70,6 +71,11 @@ final class RepairShares {
     double share =
         !isUrgent ? routineShare() : need.urgent() ? URGENT_SHARE : borrowedShare(task.target);
     return of(isUrgent).book(task.flows(), task.deliveries.isEmpty(), share, now);
+  }
+
+  /** A depot's renewals keep to the routine share of its port, if each takes this long. */
+  double renewalMillis(Member depot, long bytes) {
+    return routine.millisThroughPort(depot, bytes) * RenewalQueue.TURNS / routineShare();
   }
 
   boolean linkIsFree(Member member, long now) {

@@ -27,6 +27,9 @@ final class RepairTask {
   /** What it is computed from. Empty if it is copied. */
   final List<Locator.Source> terms;
 
+  /** See {@link Acquire#getCopiesLeft}. 0 unless a depot renews a run. */
+  final int copiesLeft;
+
   /** Runs once the log has the copy. */
   Runnable then = () -> {};
 
@@ -39,6 +42,7 @@ final class RepairTask {
     this.locator = locator;
     this.id = id;
     this.target = target;
+    copiesLeft = 0;
     var reader = Locator.Reader.at(target);
     holders = locator.nearest(id, reader);
     if (Placer.isLargeRun(table, id)) {
@@ -46,6 +50,32 @@ final class RepairTask {
       holders.sort(Comparator.comparingInt(holder -> -beside.onSwitch(holder.peer)));
     }
     terms = holders.isEmpty() ? locator.sources(id, reader) : List.of();
+  }
+
+  RepairTask(
+      ObjectTable table,
+      Locator locator,
+      long id,
+      Member depot,
+      List<Member> sources,
+      int copiesLeft) {
+    this.table = table;
+    this.locator = locator;
+    this.id = id;
+    this.copiesLeft = copiesLeft;
+    target = depot;
+    holders = sources;
+    terms = List.of();
+  }
+
+  /** Counts it among what its peers have to do, or with -1 no longer. */
+  void count(int sign, long bytes) {
+    if (copiesLeft == 0) {
+      target.acquiring += sign;
+    } else {
+      target.renewingBytes += sign * (bytes + RunRenewer.SYNC_BYTES);
+      holders.getFirst().sendingBytes += sign * bytes;
+    }
   }
 
   boolean buildsParity() {
@@ -62,7 +92,8 @@ final class RepairTask {
   boolean heldUp(long now) {
     return !target.reconciled
         || target.session.quiet(now)
-        || (!holders.isEmpty()
+        || (copiesLeft == 0
+ && !holders.isEmpty()
             && holders.getFirst().reconciled
             && holders.getFirst().session.quiet(now)
             && locator.present(id).stream().anyMatch(other -> !other.session.quiet(now)));
@@ -85,6 +116,7 @@ final class RepairTask {
   void order(double millis) {
     long rate = Budget.rate(table.size(id), millis);
     var acquire = Acquire.newBuilder().setObject(table.ref(id)).setBytesPerSecond(rate);
+    acquire.setCopiesLeft(copiesLeft);
     holders.forEach(holder -> acquire.addSources(holder.contact()));
     if (!terms.isEmpty()) {
       acquire.setRecipe(locator.recipe(id, terms));

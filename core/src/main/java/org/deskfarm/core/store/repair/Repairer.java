@@ -102,6 +102,7 @@ public final class Repairer {
   private final Demands demands;
   private final DiskLimit diskLimit;
   private final RepairTrace trace;
+  private final RunRenewer renewer;
 
   /** The lines in which, since the last tick, a pass found only waits for links, or few targets. */
   private final Set<RepairQueue.Line> bookedOut = new HashSet<>();
@@ -149,6 +150,9 @@ public final class Repairer {
     recipients =
         new Recipients(
             loop, catalogue, members, locator, placer, queue, shares, underway, reconcilers);
+    renewer =
+        new RunRenewer(
+            loop, table, members, locator, placer, demands, recipients, shares, underway, trace);
     diskLimit = new DiskLimit(catalogue, members, demands, underway);
     seals = new SealChecks(catalogue, locator);
     verifier = new ReplicaVerifier(loop, table, members, seals::orderOnceFound);
@@ -191,6 +195,14 @@ public final class Repairer {
     monitor.stoppedAnswering(peer, loop.now());
     monitor.left(peer);
     loop.after(Members.GRACE_MILLIS, () -> monitor.suspect(peer));
+  }
+
+  /** For a peer that is known to have gone. A busy leader's next tick may be a second away. */
+  public void renewAtOnce() {
+    if (RunRenewer.ON) {
+      monitor.inspectWork(loop.now());
+      pass(queue.line(Need.LAST_MAP_OUTPUT, Demand.RUNNING_JOB));
+    }
   }
 
   /** It left before this leader came. */
@@ -286,13 +298,22 @@ public final class Repairer {
     long looked = placer.looksBeyondSamples();
     boolean givesWay = givesWay(line);
     int mostTries =
-        givesWay ? TRIES_BESIDE_A_JOB : line.need == Need.LAST_MAP_OUTPUT ? LAST_RUN_TRIES : TRIES;
+        givesWay ? TRIES_BESIDE_A_JOB : line.need == Need.LAST_MAP_OUTPUT || (RunRenewer.ON && line.need == Need.RENEWAL) ? LAST_RUN_TRIES : TRIES;
     for (int tries = Math.min(mostTries, line.size()); tries > 0 && waits < mostWaits; tries--) {
       long id = queue.take(line);
       if (underway.busy(id)) {
+        renewer.hurry(id, line.need);
         continue;
       } else if (!line.equals(monitor.line(id))) {
         monitor.inspect(id);
+        continue;
+      }
+      RunRenewer.Outcome renewal = renewer.renew(id, line.need);
+      if (renewal == RunRenewer.Outcome.ORDERED) {
+        continue;
+      } else if (renewal == RunRenewer.Outcome.DEPOTS_ARE_BUSY) {
+        queue.put(id, line);
+        waits++;
         continue;
       }
       if (line.demand.ofRunningJob() && sourcesAreBooked(id, line.need)) {

@@ -1,0 +1,174 @@
+package org.deskfarm.core.store.repair;
+
+import static org.deskfarm.format.Replication.COPIES;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.store.placement.Demands;
+import org.deskfarm.core.store.placement.Locator;
+import org.deskfarm.core.store.placement.Member;
+import org.deskfarm.core.store.placement.Members;
+import org.deskfarm.core.store.placement.Need;
+import org.deskfarm.core.store.placement.Placer;
+import org.deskfarm.core.store.state.ObjectPurpose;
+import org.deskfarm.core.store.state.ObjectTable;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Renews small runs on their floor's depots. A storm needs a thousand such copies a second, and a
+ * busy leader's order, report and record take five times as long as a copy. So each is ordered as
+ * soon as it is due, and the depots rank and pace their own queues (journal/renewing-ahead.md).
+ */
+final class RunRenewer {
+  static final boolean ON = !Boolean.getBoolean("storm.oldRenewal");
+
+  /** A few seconds' work. Last copies may double it. */
+  private static final long MOST_QUEUED_BYTES = 200_000_000;
+
+  /** Each copy counts for so much more, for its sync. */
+  static final long SYNC_BYTES = 500_000;
+
+  private static final int DEPOTS_COMPARED = 2;
+
+  enum Outcome {
+    ORDERED,
+    DEPOTS_ARE_BUSY,
+    /** It is not a small run, or no depot suits it. */
+    NOT_FOR_DEPOTS
+  }
+
+  private final Loop loop;
+  private final ObjectTable table;
+  private final Members members;
+  private final Locator locator;
+  private final Placer placer;
+  private final Demands demands;
+  private final Recipients recipients;
+  private final RepairShares shares;
+  private final PendingRepairs underway;
+  private final RepairTrace trace;
+  private int turn;
+
+  RunRenewer(
+      Loop loop,
+      ObjectTable table,
+      Members members,
+      Locator locator,
+      Placer placer,
+      Demands demands,
+      Recipients recipients,
+      RepairShares shares,
+      PendingRepairs underway,
+      RepairTrace trace) {
+    this.loop = loop;
+    this.table = table;
+    this.members = members;
+    this.locator = locator;
+    this.placer = placer;
+    this.demands = demands;
+    this.recipients = recipients;
+    this.shares = shares;
+    this.underway = underway;
+    this.trace = trace;
+  }
+
+  Outcome renew(long id, Need need) {
+    if (!ON
+        || (need != Need.LAST_MAP_OUTPUT && need != Need.RENEWAL)
+        || table.kind(id) != ObjectPurpose.MAP_OUTPUT
+        || Placer.isLargeRun(table, id)) {
+      return Outcome.NOT_FOR_DEPOTS;
+    }
+    List<Member> sources = sources(id);
+    Member depot = sources.isEmpty() ? null : depotFor(id, need, sources);
+    if (depot == null) {
+      return Outcome.NOT_FOR_DEPOTS;
+    } else if (depot.renewingBytes >= (need.urgent() ? 2 : 1) * MOST_QUEUED_BYTES) {
+      return Outcome.DEPOTS_ARE_BUSY;
+    }
+    trace.ordered(order(id, need, depot, sources), need);
+    return Outcome.ORDERED;
+  }
+
+  /** For a run that has lost another holder since its copy was ordered. */
+  void hurry(long id, Need need) {
+    RepairTask ordered = underway.renewalOf(id);
+    if (ordered == null || !table.contains(id)) {
+      return;
+    }
+    List<Member> sources = sources(id);
+    if (!sources.isEmpty() && copiesLeft(id, need, sources) < ordered.copiesLeft) {
+      underway.forget(ordered);
+      var _ = order(id, need, ordered.target, sources);
+    }
+  }
+
+  private RepairTask order(long id, Need need, Member depot, List<Member> sources) {
+    var task = new RepairTask(table, locator, id, depot, sources, copiesLeft(id, need, sources));
+    double millis = need.urgent() ? 1 : shares.renewalMillis(depot, table.size(id));
+    task.order(millis);
+    underway.started(task, true, (long) millis);
+    return task;
+  }
+
+  /** A run that is to have more copies than usual is as close to loss with more. */
+  private int copiesLeft(long id, Need need, List<Member> sources) {
+    return need.urgent()
+        ? 1
+        : Math.max(2, sources.size() + COPIES - Math.max(COPIES, demands.liveCopies(id)));
+  }
+
+  /** The holders that answer. The one with least to send comes first. */
+  private List<Member> sources(long id) {
+    long now = loop.now();
+    List<Member> sources = members.reconciled(table.holders(id));
+    sources.removeIf(holder -> holder.session.quiet(now));
+    sources.sort(
+        Comparator.comparing((Member holder) -> holder.onLeadersMachine)
+            .thenComparingLong(holder -> holder.sendingBytes));
+    return sources;
+  }
+
+  /** Of the next few that suit, the one with the shortest queue. */
+  private @Nullable Member depotFor(long id, Need need, List<Member> sources) {
+    String floor = sources.getFirst().floor();
+    List<PeerRecord> depots = placer.depots.on(floor);
+    Predicate<PeerRecord> apart =
+        apartFrom(table.holders(id), placer.depots.countsAsOneSwitch(floor) ? List.of() : sources);
+    Member best = null;
+    for (int looks = 0, found = 0; looks < depots.size() && found < DEPOTS_COMPARED; looks++) {
+      turn = (turn + 1) % depots.size();
+      Member depot = members.reconciled(depots.get(turn));
+      if (depot != null && apart.test(depot.peer) && mayTake(depot, id, need)) {
+        found++;
+        best = best == null || depot.renewingBytes < best.renewingBytes ? depot : best;
+      }
+    }
+    return best;
+  }
+
+  private boolean mayTake(Member depot, long id, Need need) {
+    return placer.couldTake(depot, table.size(id) + depot.renewingBytes)
+        && recipients.mayTake(depot, id, need);
+  }
+
+  /** On no holder's machine, and not on one switch with all of those that answer. */
+  private static Predicate<PeerRecord> apartFrom(List<PeerRecord> holders, List<Member> answering) {
+    return depot -> {
+      for (PeerRecord holder : holders) {
+        if (holder.placeKeys().machine() == depot.placeKeys().machine()) {
+          return false;
+        }
+      }
+      for (Member holder : answering) {
+        if (holder.peer.placeKeys().networkSwitch() != depot.placeKeys().networkSwitch()) {
+          return true;
+        }
+      }
+      return answering.isEmpty();
+    };
+  }
+}
