@@ -1,5 +1,7 @@
 package org.deskfarm.transfer;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
@@ -16,10 +18,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rebuilds an object from a recipe that has spares. Every block of the recipe is streamed apart,
  * and each stretch is decoded from those that bring it first, so a source that is slow or goes
- * delays nothing. As with any {@link Resumption}, the result must have checksums of its own. See
+ * delays nothing, and another holder of its block takes its place. As with any {@link Resumption}, the result must have checksums of its own. See
  * journal/rebuild-race.md.
  */
 final class BlockRace implements Bytes {
+  private static final Logger log = LoggerFactory.getLogger(BlockRace.class);
+
   private final Holders holders;
   private final Recipe recipe;
   private final long start;
@@ -30,6 +34,7 @@ final class BlockRace implements Bytes {
   // Guarded by this.
   private long position;
   private int running;
+  private int failures;
   private @Nullable IOException failure;
 
   /** {@code dropped} hears of each holder that goes, but for one that ends the race. */
@@ -48,10 +53,16 @@ final class BlockRace implements Bytes {
   @Override
   public void writeTo(BulkStream.Sink sink) throws IOException {
     List<PooledThread> threads = runners.stream().map(PooledThread::start).toList();
+    long begunAt = System.nanoTime();
+    long firstNanos = 0;
+    long waitedNanos = 0;
     try {
       var sum = new SumBlock();
       for (long at = start; at < length; at += BLOCK_BYTES) {
+        long askedAt = System.nanoTime();
         List<Runner> first = awaitFirst(at);
+        waitedNanos += System.nanoTime() - askedAt;
+        firstNanos = at == start ? waitedNanos : firstNanos;
         int[] coefficients =
             SumPlan.coefficients(recipe, first.stream().map(runner -> runner.term).toList());
         sum.clear();
@@ -66,7 +77,7 @@ final class BlockRace implements Bytes {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
     } finally {
-      end();
+      end(firstNanos, waitedNanos, System.nanoTime() - begunAt);
       threads.forEach(PooledThread::interrupt);
       threads.forEach(PooledThread::interruptAndJoin);
     }
@@ -94,7 +105,15 @@ final class BlockRace implements Bytes {
     notifyAll();
   }
 
-  private synchronized void end() {
+  private synchronized void end(long firstNanos, long waitedNanos, long nanos) {
+    log.debug(
+        "A race got {} bytes in {} ms, of which it waited {} for the first and {} for the rest;"
+            + " {} sources failed",
+        Math.min(position, length) - start,
+        nanos / 1_000_000,
+        firstNanos / 1_000_000,
+        (waitedNanos - firstNanos) / 1_000_000,
+        failures);
     position = Long.MAX_VALUE;
   }
 
@@ -110,26 +129,32 @@ final class BlockRace implements Bytes {
     }
   }
 
-  private synchronized void drop(Runner runner, IOException cause) {
+  /** Returns where the runner is to carry on with another holder of its block, or -1. */
+  private synchronized long afterFailure(Runner runner, IOException cause) {
     if (failure != null || position >= length) {
-      return;
+      return -1;
     }
     // What a bad copy has given may be wrong.
-    if (--running >= recipe.getTermsCount()
-        && cause instanceof Sum.TermFailed term
-        && !(runner.used && term.failure().getObject() != 0)) {
-      dropped.accept(term.failure());
-    } else {
-      failure = cause;
-      notifyAll();
+    if (cause instanceof Sum.TermFailed term && !(runner.used && term.failure().getObject() != 0)) {
+      Term others = SumPlan.without(term.failure().getPeer(), runner.term);
+      boolean carriesOn = others.getHoldersCount() > 0 && !others.equals(runner.term);
+      if (carriesOn || --running >= recipe.getTermsCount()) {
+        dropped.accept(term.failure());
+        runner.term = others;
+        failures++;
+        return carriesOn ? position : -1;
+      }
     }
+    failure = cause;
+    notifyAll();
+    return -1;
   }
 
   private final class Runner implements Runnable {
-    final Term term;
     final SumBlock block = new SumBlock();
 
     // Guarded by the race.
+    Term term;
     long holds = -1;
     boolean used;
 
@@ -139,23 +164,32 @@ final class BlockRace implements Bytes {
 
     @Override
     public void run() {
-      List<Summand> opened = new ArrayList<>();
       try {
-        new Sum(holders, Recipe.newBuilder().addTerms(term).build(), start, length)
-            .hasty(true)
-            .open(opened);
-        try (Summand source = opened.getFirst()) {
-          for (long at = start; at < length; at += BLOCK_BYTES) {
-            source.read(block, count(at));
-            offer(this, at);
+        for (long from = start; from >= 0; ) {
+          try {
+            stream(from);
+            return;
+          } catch (IOException e) {
+            from = afterFailure(this, e);
+          } catch (RuntimeException e) {
+            from = afterFailure(this, new IOException(e));
           }
         }
-      } catch (IOException e) {
-        drop(this, e);
-      } catch (RuntimeException e) {
-        drop(this, new IOException(e));
       } catch (InterruptedException _) {
         // The race is over.
+      }
+    }
+
+    private void stream(long from) throws IOException, InterruptedException {
+      List<Summand> opened = new ArrayList<>();
+      new Sum(holders, Recipe.newBuilder().addTerms(term).build(), from, length)
+          .hasty(true)
+          .open(opened);
+      try (Summand source = opened.getFirst()) {
+        for (long at = from; at < length; at += BLOCK_BYTES) {
+          source.read(block, count(at));
+          offer(this, at);
+        }
       }
     }
   }

@@ -81,6 +81,20 @@ class BlockRaceTest extends OfficeTest {
   }
 
   @Test
+  void aBlockWhoseHolderHasGoneComesFromItsNextHolder() throws Exception {
+    Recipe.Builder recipe = recipe(0, 1, 2, 3).addSpares(blocks.get(4)).addSpares(blocks.get(5));
+    // It has gone, and is tried first as the only holder on the reader's floor.
+    recipe.getTermsBuilder(2).addHolders(0, peer(8).contact);
+    office.recipes.put(lost.id(), recipe.build());
+    peer(4).close();
+    peer(5).close();
+
+    lost.assertInFiles(office.fetch(peer(6), List.of(lost.piece(1))), 1);
+
+    assertThat(peer(1).callers).filteredOn(peer(6).contact.getName()::equals).hasSize(1);
+  }
+
+  @Test
   void tooFewBlocksRebuildNothing() throws Exception {
     for (int holder : new int[] {1, 3, 5}) {
       peer(holder).close();

@@ -132,6 +132,30 @@ class OrdersTest extends OfficeTest {
   }
 
   @Test
+  void renewalsOutlastTheirSessionAndALastCopyPassesThemAll() throws Exception {
+    open("aaaa");
+    List<Sample> samples = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      samples.add(Sample.of(1000));
+      office.putOnFirstThree(samples.getLast());
+    }
+    var busy = new CountDownLatch(1);
+    peer(0).mayServe = busy;
+    samples.forEach(sample -> peer(3).acquire(from(sample, 0).setCopiesLeft(2)));
+
+    peer(3).acquire(from(samples.getLast(), 1).setCopiesLeft(1));
+    assertThat(peer(3).nextEvent().getAcquired()).isEqualTo(samples.removeLast().ref());
+    peer(3).delete(samples.getLast().id());
+    assertThat(peer(3).nextEvent().getAcquireFailed()).isEqualTo(samples.removeLast().id());
+    peer(3).storage.sessionEnded();
+    busy.countDown();
+
+    eventually(() -> peer(3).events.size() >= samples.size());
+    assertThat(peer(3).events.stream().map(StoreEvent::getAcquired))
+        .containsExactlyInAnyOrderElementsOf(samples.stream().map(Sample::ref).toList());
+  }
+
+  @Test
   void anEndedSessionsWaitingOrdersAreDropped() throws Exception {
     open("aaaa");
     List<Sample> samples = new ArrayList<>();

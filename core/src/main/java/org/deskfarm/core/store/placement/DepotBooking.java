@@ -36,6 +36,7 @@ public final class DepotBooking {
   private static final double CONNECTION_BYTES = 400_000;
 
   private static final int PAIRS_PER_WRITER = 4;
+  private static final boolean STAGGER = Boolean.getBoolean("storm.stagger");
   private static final int SPARES = 4;
 
   /** Every writer gets a new list when the pairs change, so they grow in steps of at least this. */
@@ -437,12 +438,15 @@ public final class DepotBooking {
       int pair = (turn + i * stride) % pairs;
       for (int member = 0; member < 2; member++) {
         // The first of a pair passes the bytes on, so that is each of them in turn.
-        int place = 2 * pair + (member + round + i) % 2;
+        int shift = STAGGER ? member * (1 + (round * PAIRS_PER_WRITER + i) % Math.max(1, pairs - 1)) : 0;
+        int place = 2 * ((pair + shift) % pairs) + (member + round + i) % 2;
         if (place < floor.entries.size()) {
           floor
               .entries
               .get(place)
               .filter(each -> !shareAMachine(each.peer, deal.writer.peer))
+              .filter(each -> entries.stream().noneMatch(any -> any.peer.equals(each.peer)))
+              .map(each -> new Entry(each.peer, each.contact, pair + 1, each.room, each.isShort))
               .ifPresent(entries::add);
         }
       }
