@@ -20,7 +20,6 @@ import org.deskfarm.format.wire.Winner;
  * it suits costly maps, but it costs a calm job about a tenth (journal/renewal.md).
  */
 final class LiveCopies {
-  private static final String FOURTH = System.getProperty("storm.fourth", "orphans");
   private static final int OBJECTS_PER_TURN = 10_000;
   private static final int MAPS_PER_REVIEW = 250;
 
@@ -74,7 +73,7 @@ final class LiveCopies {
    * them again would take a rebuild, for which every range that has moved would wait.
    */
   void review() {
-    if (FOURTH.equals("none") || job.spec.hasLiveCopies() || store.departureRate() < PERILOUS_RATE) {
+    if (!Boolean.getBoolean("storm.fourth") || job.spec.hasLiveCopies() || store.departureRate() < PERILOUS_RATE) {
       return;
     }
     if (unreviewed.isEmpty()) {
@@ -87,7 +86,7 @@ final class LiveCopies {
           && map.equals(job.winners.of(map.getTask()))) {
         keep(
             map,
-            map.getTask().getSplitsList().stream().anyMatch(this::hasNoHolder) || FOURTH.equals("all")
+            map.getTask().getSplitsList().stream().anyMatch(this::hasNoHolder)
                 ? wanted + 1
                 : wanted);
       }

@@ -96,6 +96,7 @@ public final class StoreLeader implements SessionManager.Listener {
             demands,
             () -> loop.execute(queries::retryHeld));
     locator.peersGoAt(replicaReports.repairer.monitor::departureRate);
+    depots.peersGoFastIf(replicaReports.repairer.monitor::peersGoFast);
     stranded =
         new StrandedCopies(loop, catalogue, locator, placer, replicaReports.repairer.awaited);
     var memory = new MemoryLimit(catalogue, log);

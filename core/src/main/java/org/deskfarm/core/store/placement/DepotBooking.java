@@ -36,7 +36,6 @@ public final class DepotBooking {
   private static final double CONNECTION_BYTES = 400_000;
 
   private static final int PAIRS_PER_WRITER = 4;
-  private static final boolean STAGGER = Boolean.getBoolean("storm.stagger");
   private static final int SPARES = 4;
 
   /** Every writer gets a new list when the pairs change, so they grow in steps of at least this. */
@@ -87,6 +86,13 @@ public final class DepotBooking {
 
     /** Its writers are told of no switches, or a few PCs would take a copy of every run. */
     boolean asOneSwitch;
+
+    /**
+     * While peers go fast, each writer pairs the depots in its own way. Readers then need all of
+     * them, but a departure leaves its last copies on a dozen, and not on one whose port would take
+     * seconds over them (journal/renewing-ahead.md).
+     */
+    boolean declustered;
 
     Floor(String name) {
       this.name = name;
@@ -334,7 +340,13 @@ public final class DepotBooking {
     List<Optional<Entry>> entries = new ArrayList<>();
     floor.depots.forEach(depot -> entries.add(entry(depot, 1 + entries.size() / 2)));
     boolean asOneSwitch = hasTooFewOffItsLargestSwitch(takers);
-    floor.version += entries.equals(floor.entries) && asOneSwitch == floor.asOneSwitch ? 0 : 1;
+    boolean declustered = Boolean.getBoolean("storm.alwaysStagger") || (!Boolean.getBoolean("storm.noStagger") && all.peersGoFast());
+    boolean same =
+        entries.equals(floor.entries)
+            && asOneSwitch == floor.asOneSwitch
+            && declustered == floor.declustered;
+    floor.version += same ? 0 : 1;
+    floor.declustered = declustered;
     floor.entries = entries;
     floor.asOneSwitch = asOneSwitch;
   }
@@ -433,20 +445,20 @@ public final class DepotBooking {
       return entries;
     }
     int round = turn / pairs;
+    int shift = floor.declustered ? 1 + turn % Math.max(1, pairs - 1) : 0;
     int stride = 1 + round % Math.max(1, pairs / PAIRS_PER_WRITER);
     for (int i = 0; i < Math.min(pairs, PAIRS_PER_WRITER); i++) {
       int pair = (turn + i * stride) % pairs;
       for (int member = 0; member < 2; member++) {
         // The first of a pair passes the bytes on, so that is each of them in turn.
-        int shift = STAGGER ? member * (1 + (round * PAIRS_PER_WRITER + i) % Math.max(1, pairs - 1)) : 0;
-        int place = 2 * ((pair + shift) % pairs) + (member + round + i) % 2;
+        boolean odd = (member + round + i) % 2 == 1;
+        int place = odd ? 2 * ((pair + shift) % pairs) + 1 : 2 * pair;
         if (place < floor.entries.size()) {
           floor
               .entries
               .get(place)
               .filter(each -> !shareAMachine(each.peer, deal.writer.peer))
-              .filter(each -> entries.stream().noneMatch(any -> any.peer.equals(each.peer)))
-              .map(each -> new Entry(each.peer, each.contact, pair + 1, each.room, each.isShort))
+              .map(each -> new Entry(each.peer, each.contact, 1 + pair, each.room, each.isShort))
               .ifPresent(entries::add);
         }
       }

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.placement;
 
+import java.util.function.BooleanSupplier;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
@@ -41,10 +42,20 @@ public final class Depots {
   /** Their readers and writers still have connections to them. */
   private final Set<String> former = new HashSet<>();
 
+  private BooleanSupplier peersGoFast = () -> false;
+
   public Depots(Loop loop, Members members, Predicate<Member> spared) {
     this.loop = loop;
     this.members = members;
     this.spared = spared;
+  }
+
+  public void peersGoFastIf(BooleanSupplier test) {
+    peersGoFast = test;
+  }
+
+  boolean peersGoFast() {
+    return peersGoFast.getAsBoolean();
   }
 
   /** For one job, until it is closed. */

@@ -141,6 +141,11 @@ public final class RedundancyMonitor {
     return churn.rate();
   }
 
+  /** Whether runs are being renewed while two copies remain. */
+  public boolean peersGoFast() {
+    return churn.fast();
+  }
+
   private void suspectWork(PeerRecord peer) {
     for (ObjectPurpose kind : KINDS_OF_WORK) {
       table.objectsOf(peer, kind).sorted().forEach(work::addAndMoveToFirst);

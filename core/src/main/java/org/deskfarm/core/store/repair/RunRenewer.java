@@ -89,7 +89,7 @@ final class RunRenewer {
     } else if (depot.renewingBytes >= (need.urgent() ? 2 : 1) * MOST_QUEUED_BYTES) {
       return Outcome.DEPOTS_ARE_BUSY;
     }
-    trace.ordered(order(id, need, depot, sources), need);
+    order(id, need, depot, sources);
     return Outcome.ORDERED;
   }
 
@@ -102,16 +102,16 @@ final class RunRenewer {
     List<Member> sources = sources(id);
     if (!sources.isEmpty() && copiesLeft(id, need, sources) < ordered.copiesLeft) {
       underway.forget(ordered);
-      var _ = order(id, need, ordered.target, sources);
+      order(id, need, ordered.target, sources);
     }
   }
 
-  private RepairTask order(long id, Need need, Member depot, List<Member> sources) {
+  private void order(long id, Need need, Member depot, List<Member> sources) {
     var task = new RepairTask(table, locator, id, depot, sources, copiesLeft(id, need, sources));
     double millis = need.urgent() ? 1 : shares.renewalMillis(depot, table.size(id));
     task.order(millis);
     underway.started(task, true, (long) millis);
-    return task;
+    trace.ordered(task, need);
   }
 
   /** A run that is to have more copies than usual is as close to loss with more. */
