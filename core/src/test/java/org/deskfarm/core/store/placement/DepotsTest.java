@@ -66,6 +66,20 @@ class DepotsTest {
   }
 
   @Test
+  void whilePeersGoFastEachDepotSharesItsRunsWithManyOthers() {
+    FakeOffice stormy = oneFloor(220, 1);
+    stormy.peers.subList(200, 220).forEach(FakePeer::leave);
+    stormy.run(500);
+
+    List<List<FakePeer>> runs = new FakeShuffle(stormy, 1, 1e8).writeInTurns(200, 20, RUN);
+
+    Map<FakePeer, Long> all = copies(runs.stream().map(each -> each.subList(1, 3)).toList());
+    runs.stream()
+        .collect(groupingBy(holders -> Set.copyOf(holders.subList(1, 3)), counting()))
+        .forEach((pair, shared) -> assertThat(pair).allMatch(one -> 3 * shared < all.get(one)));
+  }
+
+  @Test
   void eachMachineHasOneDepotWhichRunsNoTasks() {
     FakeOffice shared = oneFloor(320, 4);
     IntStream.range(0, 320).forEach(peer -> shared.peers.get(peer).runsTasks = peer % 4 != 3);
