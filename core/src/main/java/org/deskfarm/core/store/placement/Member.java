@@ -41,6 +41,9 @@ public final class Member {
   /** Whether the catalogue has been checked against its disk, so that its copies count. */
   public boolean reconciled;
 
+  /** Its session has ended. */
+  public boolean left;
+
   /** What its last inventory had beyond the catalogue, and may not be garbage. */
   public final LongList strays = new LongArrayList();
 

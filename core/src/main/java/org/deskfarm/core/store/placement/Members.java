@@ -82,6 +82,11 @@ public final class Members {
     return counts(peer) ? byNumber.get(peer.number) : null;
   }
 
+  /** Null unless the peer is here, whether or not its copies count yet. */
+  public @Nullable Member of(PeerRecord peer) {
+    return here(peer) ? byNumber.get(peer.number) : null;
+  }
+
   /** Whether the peer is here and reconciled. */
   public boolean counts(PeerRecord peer) {
     return counting.get(peer.number);
@@ -324,6 +329,7 @@ public final class Members {
 
   public void remove(Member member) {
     expected.clear(member.peer.number);
+    member.left = true;
     byName.remove(member.name());
     byNumber.set(member.peer.number, null);
     sessions[member.peer.number] = null;

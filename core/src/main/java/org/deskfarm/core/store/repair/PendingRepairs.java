@@ -172,7 +172,7 @@ public final class PendingRepairs {
         end(transfer.target, transfer.id);
         passOver(transfer.target, transfer.id);
         monitor.inspect(transfer.id);
-      } else if (transfer.deadline < now || !transfer.target.reconciled) {
+      } else if (transfer.deadline < now || transfer.target.left) {
         giveUp(transfer);
       }
     }

@@ -90,10 +90,10 @@ final class RepairTask {
 
   /** Whether it waits on a peer that has gone or is suspected, where another order would not. */
   boolean heldUp(long now) {
-    return !target.reconciled
+    return target.left
         || target.session.quiet(now)
         || (copiesLeft == 0
- && !holders.isEmpty()
+            && !holders.isEmpty()
             && holders.getFirst().reconciled
             && holders.getFirst().session.quiet(now)
             && locator.present(id).stream().anyMatch(other -> !other.session.quiet(now)));

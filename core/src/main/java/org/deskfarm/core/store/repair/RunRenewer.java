@@ -2,6 +2,7 @@ package org.deskfarm.core.store.repair;
 
 import static org.deskfarm.format.Replication.COPIES;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -82,7 +83,7 @@ final class RunRenewer {
         || Placer.isLargeRun(table, id)) {
       return Outcome.NOT_FOR_DEPOTS;
     }
-    List<Member> sources = sources(id);
+    List<Member> sources = sources(id, need);
     Member depot = sources.isEmpty() ? null : depotFor(id, need, sources);
     if (depot == null) {
       return Outcome.NOT_FOR_DEPOTS;
@@ -99,7 +100,7 @@ final class RunRenewer {
     if (ordered == null || !table.contains(id)) {
       return;
     }
-    List<Member> sources = sources(id);
+    List<Member> sources = sources(id, need);
     if (!sources.isEmpty() && copiesLeft(id, need, sources) < ordered.copiesLeft) {
       underway.forget(ordered);
       order(id, need, ordered.target, sources);
@@ -122,14 +123,26 @@ final class RunRenewer {
   }
 
   /** The holders that answer. The one with least to send comes first. */
-  private List<Member> sources(long id) {
-    long now = loop.now();
-    List<Member> sources = members.reconciled(table.holders(id));
-    sources.removeIf(holder -> holder.session.quiet(now));
+  private List<Member> sources(long id, Need need) {
+    List<Member> sources = new ArrayList<>();
+    for (PeerRecord peer : table.holders(id)) {
+      Member holder = member(peer, need);
+      if (holder != null && !holder.session.quiet(loop.now())) {
+        sources.add(holder);
+      }
+    }
     sources.sort(
         Comparator.comparing((Member holder) -> holder.onLeadersMachine)
             .thenComparingLong(holder -> holder.sendingBytes));
     return sources;
+  }
+
+  /**
+   * A new leader needs seconds to learn what the depots have copied since the last one fell. Only a
+   * last copy is worth making twice meanwhile.
+   */
+  private @Nullable Member member(PeerRecord peer, Need need) {
+    return need.urgent() ? members.of(peer) : members.reconciled(peer);
   }
 
   /** Of the next few that suit, the one with the shortest queue. */
@@ -141,7 +154,7 @@ final class RunRenewer {
     Member best = null;
     for (int looks = 0, found = 0; looks < depots.size() && found < DEPOTS_COMPARED; looks++) {
       turn = (turn + 1) % depots.size();
-      Member depot = members.reconciled(depots.get(turn));
+      Member depot = member(depots.get(turn), need);
       if (depot != null && apart.test(depot.peer) && mayTake(depot, id, need)) {
         found++;
         best = best == null || depot.renewingBytes < best.renewingBytes ? depot : best;

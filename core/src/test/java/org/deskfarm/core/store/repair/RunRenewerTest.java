@@ -13,6 +13,7 @@ import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.FloorRoles;
 import org.deskfarm.format.wire.Purpose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,24 @@ class RunRenewerTest {
     for (long run : runs) {
       assertThat(office.peers).filteredOn(peer -> peer.up && peer.disk.containsKey(run)).hasSize(3);
     }
+  }
+
+  @Test
+  void aNewLeaderRescuesALastCopyBeforeItHasLoggedWhatTheDepotsHave() {
+    long other = office.store(Purpose.MAP_OUTPUT, office.peers.subList(12, 15));
+    writeRuns(1);
+    office.peers.forEach(peer -> peer.disk.put(other, office.truth.get(other)));
+    office.peers.subList(0, 2).forEach(FakePeer::leave);
+
+    office.failOver();
+    office.run(100);
+    var roles = FloorRoles.newBuilder().setFloor("low").setPlaces(1);
+    roles.addDepotsBuilder().setPeer("5");
+    office.leader().bookDepots(1).inherit(List.of(roles.build()));
+    office.leader().keepLive(runs.getFirst(), 3);
+    office.run(4_000);
+
+    assertThat(orders()).anyMatch(order -> order.getObject().getId() == runs.getFirst());
   }
 
   private void writeRuns(int count) {
