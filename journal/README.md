@@ -138,6 +138,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [Second homes](second-homes.md): in a storm a range is copied from its home, and not gathered afresh
 - [Rebuilding from the first blocks that arrive](rebuild-race.md)
 - [One real storm, second by second](a-real-storm.md)
+- [Renewing ahead of a slow leader](renewing-ahead.md): the queue moves to the depots
 - [The shuffle's layout](shuffle-layout.md), whole or striped, and what syncing it costs
 - [Kept state](kept-state.md): mapping only the new claims
 - [The next night](next-night.md): its roofline, and what closed the gap

@@ -1,5 +1,7 @@
 package org.deskfarm.core.store.placement;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
@@ -445,14 +447,14 @@ public final class DepotBooking {
       return entries;
     }
     int round = turn / pairs;
-    int shift = floor.declustered ? 1 + turn % Math.max(1, pairs - 1) : 0;
+    Set<Integer> partners = new HashSet<>();
     int stride = 1 + round % Math.max(1, pairs / PAIRS_PER_WRITER);
     for (int i = 0; i < Math.min(pairs, PAIRS_PER_WRITER); i++) {
       int pair = (turn + i * stride) % pairs;
+      int partner = floor.declustered ? otherPartner(floor, pair, turn, partners) : 2 * pair + 1;
       for (int member = 0; member < 2; member++) {
         // The first of a pair passes the bytes on, so that is each of them in turn.
-        boolean odd = (member + round + i) % 2 == 1;
-        int place = odd ? 2 * ((pair + shift) % pairs) + 1 : 2 * pair;
+        int place = (member + round + i) % 2 == 0 ? 2 * pair : partner;
         if (place < floor.entries.size()) {
           floor
               .entries
@@ -464,6 +466,24 @@ public final class DepotBooking {
       }
     }
     return entries;
+  }
+
+  /** The place of another pair's second depot, if possible on another switch than this first. */
+  private static int otherPartner(Floor floor, int pair, int turn, Set<Integer> taken) {
+    int pairs = floor.pairs();
+    int partner =
+        IntStream.range(0, pairs)
+            .mapToObj(step -> 2 * ((pair + 1 + turn % Math.max(1, pairs - 1) + step) % pairs) + 1)
+            .filter(place -> !taken.contains(place))
+            .limit(RECRUITS_COMPARED)
+            .min(
+                Comparator.comparing(
+                    place ->
+                        place >= floor.depots.size()
+                            || shareASwitch(floor.depots.get(place), floor.depots.get(2 * pair))))
+            .orElseThrow();
+    taken.add(partner);
+    return partner;
   }
 
   /**

@@ -110,7 +110,7 @@ class RunRenewerTest {
     office.failOver();
     office.run(100);
     var roles = FloorRoles.newBuilder().setFloor("low").setPlaces(1);
-    roles.addDepotsBuilder().setPeer("5");
+    roles.addDepotsBuilder().setPeer("4");
     office.leader().bookDepots(1).inherit(List.of(roles.build()));
     office.leader().keepLive(runs.getFirst(), 3);
     office.run(4_000);
