@@ -1,5 +1,7 @@
 package org.deskfarm.lab.sim.trial;
 
+import org.deskfarm.format.wire.Contact;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -59,6 +61,41 @@ class LeasesTest {
         .hasSizeGreaterThan(12 * (scene.office.pcs.size() - alarms.size()));
     alarms.forEach(Runnable::run);
     assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isZero();
+  }
+
+  @EverySeed
+  void mapsWhoseInputIsDownToOneHolderBeginAheadOfOthers(long seed) {
+    var scene = new Scene(seed, new Office.Plan(14, 1, 1, 0), 3 * CHUNKS);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 2 * MAP_MILLIS, 2).setMaps(MAPS));
+    scene.awaitWinners(job, false, MAPS / 8);
+    List<String> seats =
+        scene.office.history.seating().getSeatsList().stream().map(Contact::getName).toList();
+    scene.office.pcs.stream().filter(pc -> !seats.contains(pc.name())).limit(6).forEach(Pc::crash);
+    scene.office.runFor(1_000);
+    long since = scene.office.now();
+    Map<Long, Long> holders = new HashMap<>();
+    for (long chunk : scene.office.pcs.stream().flatMap(pc -> pc.disk.objects().stream()).toList()) {
+      holders.put(chunk, scene.office.contents.holders(chunk).stream().filter(Pc::awake).count());
+    }
+
+    scene.awaitCommit(job);
+
+    List<ModelAttempt> leased =
+        scene.office.attempts.stream().filter(map -> map.leased && map.startedAt > since).toList();
+    assertThat(leased)
+        .filteredOn(map -> leased.stream().anyMatch(other -> overtook(map, other)))
+        .isNotEmpty()
+        .allMatch(map -> holders.get(firstChunk(map)) == 1);
+  }
+
+  private static boolean overtook(ModelAttempt map, ModelAttempt other) {
+    return map.pc.equals(other.pc)
+        && map.task.getAttempt() > other.task.getAttempt()
+        && map.startedAt < other.startedAt;
+  }
+
+  private static long firstChunk(ModelAttempt map) {
+    return map.task.getMap().getSplits(0).getChunks(0).getObject().getId();
   }
 
   @EverySeed
