@@ -13,7 +13,6 @@ import org.deskfarm.format.wire.JobOrder;
  * as much (journal/renewing-ahead.md).
  */
 final class ScarceMaps {
-  private static final boolean ON = !Boolean.getBoolean("storm.noHurry");
   private static final int MAPS_PER_REVIEW = 2_000;
 
   /** Nearly every larger map has some scarce split. */
@@ -30,7 +29,7 @@ final class ScarceMaps {
   }
 
   void review(double departureRate) {
-    if (departureRate == 0 || !ON) {
+    if (departureRate == 0) {
       unreviewed.clear();
       return;
     }

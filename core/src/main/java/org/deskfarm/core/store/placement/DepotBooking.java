@@ -1,7 +1,5 @@
 package org.deskfarm.core.store.placement;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
@@ -9,10 +7,12 @@ import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -342,7 +342,7 @@ public final class DepotBooking {
     List<Optional<Entry>> entries = new ArrayList<>();
     floor.depots.forEach(depot -> entries.add(entry(depot, 1 + entries.size() / 2)));
     boolean asOneSwitch = hasTooFewOffItsLargestSwitch(takers);
-    boolean declustered = Boolean.getBoolean("storm.alwaysStagger") || (!Boolean.getBoolean("storm.noStagger") && all.peersGoFast());
+    boolean declustered = Boolean.getBoolean("storm.alwaysStagger") || all.peersGoFast();
     boolean same =
         entries.equals(floor.entries)
             && asOneSwitch == floor.asOneSwitch

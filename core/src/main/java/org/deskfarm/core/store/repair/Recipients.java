@@ -35,13 +35,6 @@ final class Recipients {
   /** A small copy takes far less time than a busy leader's next order, so a peer queues some. */
   private static final long QUEUED_BYTES = 30_000_000;
 
-  /**
-   * But only this much for each tick of copies that are not the last. More would keep last copies
-   * waiting, and take the cores from the maps whose end makes them needless
-   * (journal/a-real-storm.md).
-   */
-  private static final long RENEWED_BYTES = 8_000_000;
-
   private static final int MOST_QUEUED = 12;
 
   private static final int FEW_ZONES = 3;
@@ -162,10 +155,7 @@ final class Recipients {
     int queued = ACQUIRES_PER_PEER;
     if (table.kind(id) == ObjectPurpose.MAP_OUTPUT && !Placer.isLargeRun(table, id)) {
       long size = Math.max(1, table.size(id));
-      queued =
-          need == Need.RENEWAL
-              ? Math.clamp(shares.lateTicks * RENEWED_BYTES / size, 1, MOST_QUEUED / 2)
-              : Math.clamp(QUEUED_BYTES / size, ACQUIRES_PER_PEER, MOST_QUEUED);
+      queued = Math.clamp(QUEUED_BYTES / size, ACQUIRES_PER_PEER, MOST_QUEUED);
     }
     return target.acquiring < queued + (need.urgent() ? 1 : 0)
         && shares.of(need.urgent()).canReceive(target, loop.now());

@@ -1,10 +1,10 @@
 package org.deskfarm.core.store.repair;
 
-import org.deskfarm.core.transfer.RenewalQueue;
 import java.util.List;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Need;
 import org.deskfarm.core.store.placement.Zones;
+import org.deskfarm.core.transfer.RenewalQueue;
 import org.deskfarm.format.topology.LinkGauge;
 
 /**
@@ -14,7 +14,6 @@ final class RepairShares {
   /** Last copies have a share of each link to themselves, so nothing else can hold them up. */
   private static final double URGENT_SHARE = 0.3;
 
-  private static final long USUAL_TICK_MILLIS = 125;
   private static final double SHUFFLING_SHARE = 0.2;
   static final double IDLE_SHARE = 0.5;
 
@@ -23,9 +22,6 @@ final class RepairShares {
 
   final Budget routine;
   boolean shuffling;
-
-  /** How many usual ticks the last one took. Orders must last until the next. */
-  long lateTicks = 1;
 
   private final Budget urgent;
   private final Zones zones;
@@ -52,7 +48,6 @@ final class RepairShares {
   }
 
   void tickedAfter(long millis) {
-    lateTicks = Math.max(1, millis / USUAL_TICK_MILLIS);
     long gap = (long) (millis * monitor.severityOfChurn());
     urgent.nextTickIn(gap);
     routine.nextTickIn(gap);

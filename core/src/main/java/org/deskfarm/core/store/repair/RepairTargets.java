@@ -73,7 +73,6 @@ final class RepairTargets {
   private final Locator locator;
   private final Placer placer;
   private final Balance balance;
-  private final DepotTurns depotTurns;
 
   RepairTargets(ObjectTable table, Members members, Locator locator, Placer placer) {
     this.members = members;
@@ -81,7 +80,6 @@ final class RepairTargets {
     this.locator = locator;
     this.placer = placer;
     balance = placer.balance;
-    depotTurns = new DepotTurns(members, placer.depots);
   }
 
   /**
@@ -94,17 +92,6 @@ final class RepairTargets {
       long id, boolean nearby, Predicate<Member> eligible, Predicate<Member> ready) {
     boolean mapOutput = table.kind(id) == ObjectPurpose.MAP_OUTPUT;
     List<Member> present = locator.present(id);
-    if (mapOutput && !present.isEmpty() && !Placer.isLargeRun(table, id)) {
-      Member depot =
-          depotTurns.next(
-              table.holders(id),
-              present,
-              ready,
-              member -> placer.couldTake(member, table.size(id)) && eligible.test(member));
-      if (depot != null) {
-        return depot;
-      }
-    }
     var holders = new Spread(table.holders(id));
     var staying = new Spread(balance.staying(id, table.holders(id)));
     var sources = new Spread(present.stream().map(member -> member.peer).toList());

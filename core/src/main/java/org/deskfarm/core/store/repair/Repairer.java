@@ -50,10 +50,8 @@ public final class Repairer {
   private static final int WAITS = 24;
   private static final int TRIES_BESIDE_A_JOB = 48;
 
-  /**
-   * A new leader ticks once a second, and in a storm finds thousands of runs at their last copy.
-   */
-  private static final int LAST_RUN_TRIES = 1_024;
+  /** A new leader ticks once a second, and in a storm finds thousands of runs to renew. */
+  private static final int RUN_TRIES = 1_024;
 
   /** Runs wait for the same depots, so a few tell that those are busy. */
   private static final int RENEWAL_WAITS = 6;
@@ -199,10 +197,8 @@ public final class Repairer {
 
   /** For a peer that is known to have gone. A busy leader's next tick may be a second away. */
   public void renewAtOnce() {
-    if (RunRenewer.ON) {
-      monitor.inspectWork(loop.now());
-      pass(queue.line(Need.LAST_MAP_OUTPUT, Demand.RUNNING_JOB));
-    }
+    monitor.inspectWork(loop.now());
+    pass(queue.line(Need.LAST_MAP_OUTPUT, Demand.RUNNING_JOB));
   }
 
   /** It left before this leader came. */
@@ -298,7 +294,9 @@ public final class Repairer {
     long looked = placer.looksBeyondSamples();
     boolean givesWay = givesWay(line);
     int mostTries =
-        givesWay ? TRIES_BESIDE_A_JOB : line.need == Need.LAST_MAP_OUTPUT || (RunRenewer.ON && line.need == Need.RENEWAL) ? LAST_RUN_TRIES : TRIES;
+        givesWay
+            ? TRIES_BESIDE_A_JOB
+            : line.need == Need.LAST_MAP_OUTPUT || line.need == Need.RENEWAL ? RUN_TRIES : TRIES;
     for (int tries = Math.min(mostTries, line.size()); tries > 0 && waits < mostWaits; tries--) {
       long id = queue.take(line);
       if (underway.busy(id)) {

@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * soon as it is due, and the depots rank and pace their own queues (journal/renewing-ahead.md).
  */
 final class RunRenewer {
-  static final boolean ON = !Boolean.getBoolean("storm.oldRenewal");
-
   /** A few seconds' work. Last copies may double it. */
   private static final long MOST_QUEUED_BYTES = 200_000_000;
 
@@ -77,8 +75,7 @@ final class RunRenewer {
   }
 
   Outcome renew(long id, Need need) {
-    if (!ON
-        || (need != Need.LAST_MAP_OUTPUT && need != Need.RENEWAL)
+    if ((need != Need.LAST_MAP_OUTPUT && need != Need.RENEWAL)
         || table.kind(id) != ObjectPurpose.MAP_OUTPUT
         || Placer.isLargeRun(table, id)) {
       return Outcome.NOT_FOR_DEPOTS;

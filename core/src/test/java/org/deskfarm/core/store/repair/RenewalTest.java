@@ -119,23 +119,6 @@ class RenewalTest {
   }
 
   @Test
-  void renewalsLeaveEveryPeerFreeToTakeALastCopyAtOnce() {
-    office.leader().shuffling(true);
-    office.commitMillis = 2_000;
-    for (int i = 0; i < 200; i++) {
-      written(Purpose.MAP_OUTPUT, 3);
-    }
-    office.peers.subList(12, 24).forEach(FakePeer::leave);
-    holders.getFirst().leave();
-    office.run(1_900);
-
-    assertThat(office.acquires())
-        .extracting(FakeOffice.Given::to)
-        .isNotEmpty()
-        .doesNotHaveDuplicates();
-  }
-
-  @Test
   void oneDepartureFromACrowdRenewsPartsButNoRunUntilOthersFollow() {
     office.add(96);
     office.run(4_000);
