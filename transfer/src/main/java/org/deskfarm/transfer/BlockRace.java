@@ -1,7 +1,5 @@
 package org.deskfarm.transfer;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
@@ -14,12 +12,14 @@ import org.deskfarm.format.wire.Term;
 import org.deskfarm.net.BulkStream;
 import org.deskfarm.net.PooledThread;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds an object from a recipe that has spares. Every block of the recipe is streamed apart,
  * and each stretch is decoded from those that bring it first, so a source that is slow or goes
- * delays nothing, and another holder of its block takes its place. As with any {@link Resumption}, the result must have checksums of its own. See
- * journal/rebuild-race.md.
+ * delays nothing, and another holder of its block takes its place. As with any {@link Resumption},
+ * the result must have checksums of its own. See journal/rebuild-race.md.
  */
 final class BlockRace implements Bytes {
   private static final Logger log = LoggerFactory.getLogger(BlockRace.class);

@@ -1,12 +1,12 @@
 package org.deskfarm.lab.pc;
 
-import org.deskfarm.core.transfer.RenewalQueue;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.transfer.KeptLists;
+import org.deskfarm.core.transfer.RenewalQueue;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.DepotList;
@@ -56,7 +56,10 @@ public class ModelStorage extends DiskOrders {
     station.avoid(peer);
   }
 
-  /** Drops the orders that have not begun, but for renewals. Copies that are on their way still arrive. */
+  /**
+   * Drops the orders that have not begun, but for renewals. Copies that are on their way still
+   * arrive.
+   */
   @Override
   public final void sessionEnded() {
     lastEndedSession++;

@@ -1,11 +1,9 @@
 package org.deskfarm.peer.disk;
 
-import org.deskfarm.core.transfer.RenewalQueue;
-import org.deskfarm.format.wire.Acquire;
-import java.util.Collection;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,7 +14,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.deskfarm.core.transfer.RenewalQueue;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.SealCheck;
 import org.deskfarm.format.wire.SendOut;
 import org.deskfarm.format.wire.StoreOrder;

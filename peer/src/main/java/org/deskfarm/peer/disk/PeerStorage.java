@@ -210,7 +210,10 @@ public final class PeerStorage implements Storage, Closeable {
     holders.officeHas(peers);
   }
 
-  /** Drops the orders that have not begun, but for renewals. Copies that are on their way still arrive. */
+  /**
+   * Drops the orders that have not begun, but for renewals. Copies that are on their way still
+   * arrive.
+   */
   @Override
   public void sessionEnded() {
     orders.dropUnstarted();

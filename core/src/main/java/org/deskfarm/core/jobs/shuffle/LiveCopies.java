@@ -73,7 +73,9 @@ final class LiveCopies {
    * them again would take a rebuild, for which every range that has moved would wait.
    */
   void review() {
-    if (!Boolean.getBoolean("storm.fourth") || job.spec.hasLiveCopies() || store.departureRate() < PERILOUS_RATE) {
+    if (!Boolean.getBoolean("storm.fourth")
+        || job.spec.hasLiveCopies()
+        || store.departureRate() < PERILOUS_RATE) {
       return;
     }
     if (unreviewed.isEmpty()) {

@@ -1,6 +1,5 @@
 package org.deskfarm.core.store.leader;
 
-import org.deskfarm.format.wire.Departure;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -33,6 +32,7 @@ import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.tags.Tagger;
 import org.deskfarm.core.store.tags.UnnamedRepairer;
 import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.StoreEvent;

@@ -64,7 +64,7 @@ public final class Repairer {
 
   private static final int EARLY_PASSES_PER_TICK = 8;
 
-  private enum Outcome {
+  enum Outcome {
     STARTED,
     MUST_WAIT,
     /** Only time can end this wait. */
@@ -293,10 +293,8 @@ public final class Repairer {
     boolean linksAlone = true;
     long looked = placer.looksBeyondSamples();
     boolean givesWay = givesWay(line);
-    int mostTries =
-        givesWay
-            ? TRIES_BESIDE_A_JOB
-            : line.need == Need.LAST_MAP_OUTPUT || line.need == Need.RENEWAL ? RUN_TRIES : TRIES;
+    boolean ofRuns = line.need == Need.LAST_MAP_OUTPUT || line.need == Need.RENEWAL;
+    int mostTries = givesWay ? TRIES_BESIDE_A_JOB : ofRuns ? RUN_TRIES : TRIES;
     for (int tries = Math.min(mostTries, line.size()); tries > 0 && waits < mostWaits; tries--) {
       long id = queue.take(line);
       if (underway.busy(id)) {
@@ -306,21 +304,16 @@ public final class Repairer {
         monitor.inspect(id);
         continue;
       }
-      RunRenewer.Outcome renewal = renewer.renew(id, line.need);
-      if (renewal == RunRenewer.Outcome.ORDERED) {
-        continue;
-      } else if (renewal == RunRenewer.Outcome.DEPOTS_ARE_BUSY) {
-        queue.put(id, line);
-        waits++;
-        continue;
+      Outcome outcome = renewer.renew(id, line.need);
+      if (outcome == Outcome.NOT_POSSIBLE) {
+        if (line.demand.ofRunningJob() && sourcesAreBooked(id, line.need)) {
+          // A lost holder leaves hundreds of these, which must not hide those that could start.
+          queue.put(id, line);
+          continue;
+        }
+        outcome =
+            line.need == Need.SURPLUS ? trim(id, line.demand) : acquire(id, line.need, line.demand);
       }
-      if (line.demand.ofRunningJob() && sourcesAreBooked(id, line.need)) {
-        // A lost depot leaves hundreds of these, which must not hide those that could start.
-        queue.put(id, line);
-        continue;
-      }
-      Outcome outcome =
-          line.need == Need.SURPLUS ? trim(id, line.demand) : acquire(id, line.need, line.demand);
       if (outcome == Outcome.MUST_WAIT || outcome == Outcome.LINKS_BOOKED) {
         queue.put(id, line);
         waits++;

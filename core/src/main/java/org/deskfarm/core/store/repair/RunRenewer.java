@@ -13,6 +13,7 @@ import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.placement.Need;
 import org.deskfarm.core.store.placement.Placer;
+import org.deskfarm.core.store.repair.Repairer.Outcome;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.PeerRecord;
@@ -31,13 +32,6 @@ final class RunRenewer {
   static final long SYNC_BYTES = 500_000;
 
   private static final int DEPOTS_COMPARED = 2;
-
-  enum Outcome {
-    ORDERED,
-    DEPOTS_ARE_BUSY,
-    /** It is not a small run, or no depot suits it. */
-    NOT_FOR_DEPOTS
-  }
 
   private final Loop loop;
   private final ObjectTable table;
@@ -74,21 +68,22 @@ final class RunRenewer {
     this.trace = trace;
   }
 
+  /** That is not possible for other objects, nor for a run that no depot suits. */
   Outcome renew(long id, Need need) {
     if ((need != Need.LAST_MAP_OUTPUT && need != Need.RENEWAL)
         || table.kind(id) != ObjectPurpose.MAP_OUTPUT
         || Placer.isLargeRun(table, id)) {
-      return Outcome.NOT_FOR_DEPOTS;
+      return Outcome.NOT_POSSIBLE;
     }
     List<Member> sources = sources(id, need);
     Member depot = sources.isEmpty() ? null : depotFor(id, need, sources);
     if (depot == null) {
-      return Outcome.NOT_FOR_DEPOTS;
+      return Outcome.NOT_POSSIBLE;
     } else if (depot.renewingBytes >= (need.urgent() ? 2 : 1) * MOST_QUEUED_BYTES) {
-      return Outcome.DEPOTS_ARE_BUSY;
+      return Outcome.MUST_WAIT;
     }
     order(id, need, depot, sources);
-    return Outcome.ORDERED;
+    return Outcome.STARTED;
   }
 
   /** For a run that has lost another holder since its copy was ordered. */

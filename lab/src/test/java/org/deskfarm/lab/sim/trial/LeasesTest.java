@@ -1,12 +1,12 @@
 package org.deskfarm.lab.sim.trial;
 
-import org.deskfarm.format.wire.Contact;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Stage;
 
@@ -74,7 +74,8 @@ class LeasesTest {
     scene.office.runFor(1_000);
     long since = scene.office.now();
     Map<Long, Long> holders = new HashMap<>();
-    for (long chunk : scene.office.pcs.stream().flatMap(pc -> pc.disk.objects().stream()).toList()) {
+    for (long chunk :
+        scene.office.pcs.stream().flatMap(pc -> pc.disk.objects().stream()).toList()) {
       holders.put(chunk, scene.office.contents.holders(chunk).stream().filter(Pc::awake).count());
     }
 
