@@ -13,11 +13,10 @@ final class SplitChain implements BlockSource, Closeable {
   private int next;
   private BlockSource open = _ -> false;
 
-  /** {@code opener} is asked for each number from one up to the other. */
-  SplitChain(int from, int to, IntFunction<BlockSource> opener) {
+  /** {@code opener} is asked for each number below the count. */
+  SplitChain(int count, IntFunction<BlockSource> opener) {
     this.opener = opener;
-    next = from;
-    end = to;
+    end = count;
   }
 
   @Override

@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.input.bytes.FileBytes;
 import org.deskfarm.engine.input.feed.TableFeed;
@@ -38,7 +38,6 @@ final class StoredSources {
   private final ExtentFiles files;
   private final TaskContext context;
   private final Map<Long, Extent> extents = new HashMap<>();
-  private final IdentityHashMap<SqlSource, TableFeed> feeds = new IdentityHashMap<>();
 
   StoredSources(Workload workload, ExtentFiles files, TaskContext context) {
     this.files = files;
@@ -65,14 +64,11 @@ final class StoredSources {
   /** The map's splits, from one place up to another. */
   SplitChain share(SqlSource source, int from, int to) {
     List<Split> splits = task.getMap().getSplitsList();
-    return new SplitChain(
-        from,
-        to,
-        place -> {
-          context.progress((double) place / splits.size());
-          Split split = splits.get(place);
-          return source.getThinning() > 1 ? thinned(source, split) : open(source, split);
-        });
+    return chain(
+        source,
+        splits.subList(from, to),
+        source.getThinning(),
+        place -> context.progress((double) (from + place) / splits.size()));
   }
 
   /** As much of a broadcast as those splits need. */
@@ -88,7 +84,7 @@ final class StoredSources {
             .distinct()
             .map(chunk -> Split.newBuilder().addChunks(chunk).setSlices(1).build())
             .toList();
-    return new SplitChain(0, slices.size(), place -> open(source, slices.get(place)));
+    return chain(source, slices, 1, _ -> {});
   }
 
   SplitChain whole(SqlSource source) {
@@ -105,49 +101,44 @@ final class StoredSources {
         }
       }
     }
-    return new SplitChain(0, splits.size(), place -> open(source, splits.get(place)));
+    return chain(source, splits, 1, _ -> {});
   }
 
   /**
-   * Of a table it takes a split's first rows, since a slice in the middle costs half of the whole.
+   * One feed reads all of a table's splits, so that small ones share a block. Thinned, it takes
+   * each one's first rows, since a slice in the middle costs half of the whole.
    */
-  private BlockSource thinned(SqlSource source, Split split) {
-    int slices = Math.max(1, split.getSlices()) * source.getThinning();
-    BlockSource rows =
-        open(source, source.hasStage() ? split.toBuilder().setSlices(slices).build() : split);
-    return rows instanceof TableFeed feed ? feed.thinned(source.getThinning()) : rows;
-  }
-
-  private BlockSource open(SqlSource source, Split split) {
-    if (split.getChunksCount() == 0) {
-      return _ -> false;
-    } else if (source.hasStage()) {
-      return new StoredBlocks(split);
+  private SplitChain chain(SqlSource source, List<Split> all, int thinning, IntConsumer reached) {
+    List<Split> splits = all.stream().filter(split -> split.getChunksCount() > 0).toList();
+    int part = Math.max(1, thinning);
+    if (source.hasStage()) {
+      return new SplitChain(
+          splits.size(),
+          place -> {
+            reached.accept(place);
+            return new StoredBlocks(splits.get(place), part);
+          });
     }
     QueryTable table = task.getProgram().getStage().getTables(source.getTable());
-    return feeds.compute(
-        source,
-        (_, last) ->
-            last == null
-                ? new TableFeed(
-                    table,
-                    source.getColumnsList(),
-                    List.of(split),
-                    extents,
-                    context,
-                    new Inference())
-                : last.then(split, extents));
+    return new SplitChain(
+        1,
+        _ ->
+            new TableFeed(table, source.getColumnsList(), splits, extents, context, new Inference())
+                .thinned(part)
+                .telling(reached));
   }
 
   /** A chunk of an intermediate. Its slices take its blocks in turn. */
   private final class StoredBlocks implements BlockSource {
-    private final Split split;
+    private final int slice;
+    private final int slices;
     private final InputStream body;
     private final BlockStream blocks = new BlockStream();
     private int passed;
 
-    StoredBlocks(Split split) {
-      this.split = split;
+    StoredBlocks(Split split, int thinning) {
+      slice = split.getSlice();
+      slices = Math.max(1, split.getSlices()) * thinning;
       Extent extent = requireNonNull(extents.get(split.getChunks(0).getObject().getId()));
       body =
           files
@@ -159,7 +150,7 @@ final class StoredSources {
     public boolean next(RowBlock into) throws IOException {
       context.alive();
       while (blocks.next(body)) {
-        if (passed++ % split.getSlices() == split.getSlice()) {
+        if (passed++ % slices == slice) {
           blocks.unpack(into);
           return true;
         }

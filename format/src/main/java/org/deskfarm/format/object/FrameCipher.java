@@ -23,6 +23,10 @@ final class FrameCipher {
   /** A reduce derives thousands of keys from one. */
   private byte @Nullable [] macKey;
 
+  // Derived from that. The files of a pack ask for one object's key in turn.
+  private long lastObject;
+  private @Nullable SecretKey lastObjectKey;
+
   // Given an array, Conscrypt copies all of it, however small a part is meant.
   private ByteBuffer input = ByteBuffer.allocateDirect(0);
   private ByteBuffer output = ByteBuffer.allocateDirect(0);
@@ -39,7 +43,11 @@ final class FrameCipher {
 
   /** Each object has its own key, so that a frame's place in it is a nonce that never repeats. */
   SecretKey objectKey(byte[] key, long id) {
-    return derive(key, ByteBuffer.allocate(8).putLong(id).array());
+    if (lastObjectKey == null || id != lastObject || !Arrays.equals(key, macKey)) {
+      lastObjectKey = derive(key, ByteBuffer.allocate(8).putLong(id).array());
+      lastObject = id;
+    }
+    return lastObjectKey;
   }
 
   /** It comes from the put's key, since the readers of the file's neighbours have the object's. */
@@ -52,6 +60,7 @@ final class FrameCipher {
       if (!Arrays.equals(key, macKey)) {
         mac.init(new SecretKeySpec(key, MAC));
         macKey = key.clone();
+        lastObjectKey = null;
       }
       return new SecretKeySpec(mac.doFinal(place), "AES");
     } catch (GeneralSecurityException e) {

@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
@@ -73,6 +77,8 @@ public enum FileKind {
 
   private static final int FEWEST_FOREIGN_BYTES = 3;
 
+  private static final Map<Character, List<FileKind>> BY_FIRST_BYTE = new ConcurrentHashMap<>();
+
   private final String description;
 
   @SuppressWarnings("ImmutableEnumChecker") // A Pattern is immutable.
@@ -113,10 +119,26 @@ public enum FileKind {
   }
 
   private static FileKind bySignature(String start) {
-    return Arrays.stream(values())
-        .filter(kind -> kind.signature.matcher(start).lookingAt())
-        .findFirst()
-        .orElse(TEXT);
+    for (FileKind kind : start.isEmpty() ? List.<FileKind>of() : startingWith(start.charAt(0))) {
+      if (kind.signature.matcher(start).lookingAt()) {
+        return kind;
+      }
+    }
+    return TEXT;
+  }
+
+  /** Those whose signatures this first byte doesn't rule out. */
+  private static List<FileKind> startingWith(char first) {
+    return BY_FIRST_BYTE.computeIfAbsent(
+        first,
+        _ ->
+            Arrays.stream(values())
+                .filter(
+                    kind -> {
+                      Matcher matcher = kind.signature.matcher(String.valueOf(first));
+                      return matcher.lookingAt() || matcher.hitEnd();
+                    })
+                .toList());
   }
 
   private static boolean hasUnprintable(String text) {

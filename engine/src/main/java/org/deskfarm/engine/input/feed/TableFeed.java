@@ -5,13 +5,14 @@ import static java.util.Objects.requireNonNull;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
@@ -43,14 +44,15 @@ import org.jspecify.annotations.Nullable;
 public final class TableFeed implements BlockSource, Closeable {
   private final QueryTable table;
   private final List<SqlColumn> columns;
-  private final Iterator<Source> sources;
+  private final ListIterator<Source> sources;
   private final TaskContext context;
-  private final Readers readers;
   private final List<FedColumn> targets;
 
   /** The columns that the file at hand lacks, with the values that its folders give them. */
   private final Map<FedColumn, Optional<FolderValue>> absent = new LinkedHashMap<>();
 
+  private Readers readers;
+  private IntConsumer reached = _ -> {};
   private @Nullable RowInput input;
   private @Nullable FileFeed file;
   private String lastPath = "";
@@ -75,11 +77,11 @@ public final class TableFeed implements BlockSource, Closeable {
       List<Source> sources,
       TaskContext context,
       PlanMaker plans) {
-    this(
-        table,
-        columns,
-        sources,
-        context,
+    this.table = table;
+    this.columns = columns;
+    this.sources = sources.listIterator();
+    this.context = context;
+    readers =
         new Readers(
             Program.newBuilder()
                 .setRecords(RecordKind.CSV_ROWS)
@@ -87,29 +89,14 @@ public final class TableFeed implements BlockSource, Closeable {
                 .setText(table.getForOutputs())
                 .setMemoryBytes(context.memoryBytes())
                 .build(),
-            plans));
-  }
-
-  private TableFeed(
-      QueryTable table,
-      List<SqlColumn> columns,
-      List<Source> sources,
-      TaskContext context,
-      Readers shared) {
-    this.table = table;
-    this.columns = columns;
-    this.sources = sources.iterator();
-    this.context = context;
-    readers = shared;
+            plans);
     targets = columns.stream().map(FedColumn::new).toList();
   }
 
-  /** The same columns of a further split, with what has been learnt if it is of the same file. */
-  public TableFeed then(Split split, Map<Long, Extent> extents) {
-    List<Source> next = Source.ofSplits(List.of(split), extents);
-    return split.getPath().equals(lastPath)
-        ? new TableFeed(table, columns, next, context, readers)
-        : new TableFeed(table, columns, next, context, readers.plans);
+  /** The listener hears the place of each split that is opened. */
+  public TableFeed telling(IntConsumer listener) {
+    reached = listener;
+    return this;
   }
 
   /** Makes it give only about so small a part of each split. */
@@ -151,6 +138,8 @@ public final class TableFeed implements BlockSource, Closeable {
   }
 
   private FileFeed open(Source source) throws IOException {
+    reached.accept(sources.previousIndex());
+    readers = source.path().equals(lastPath) ? readers : readers.anew();
     // The header was judged when the table was described.
     RowInput rows =
         readers.open(

@@ -22,11 +22,15 @@ final class RepeatedHeaders {
 
   private static final int TOO_LONG = -1;
 
-  private final List<String> header;
-  private final List<String> names;
+  /**
+   * @param words those that aren't figures, as the years of a triangle are
+   */
+  private record Names(List<String> all, List<String> words) {}
 
-  /** The names that aren't figures, as the years of a triangle are. */
-  private final List<String> words;
+  private final List<String> header;
+
+  /** Most files have no row that needs them. */
+  private @Nullable Names known;
 
   private final Supplier<List<List<String>>> sample;
   private boolean @Nullable [] figureColumns;
@@ -45,12 +49,6 @@ final class RepeatedHeaders {
     haveFigures = header.stream().anyMatch(RepeatedHeaders::isFigure);
     this.sample = sample;
     this.options = options;
-    names = named(ColumnNames.comparable(header));
-    words =
-        named(ColumnNames.withoutLayout(header.stream().filter(n -> !isFigure(n)).toList()))
-            .stream()
-            .distinct()
-            .toList();
     longest = written.stream().mapToInt(String::length).max().orElse(0);
     hashes =
         named(written).stream().mapToInt(name -> hash(Text.of(name), longest)).sorted().toArray();
@@ -59,6 +57,17 @@ final class RepeatedHeaders {
             .mapToLong(name -> initial(Text.of(name)))
             .reduce(0, (a, b) -> a | b);
     allAscii = written.stream().flatMapToInt(String::chars).allMatch(c -> c < 0x80);
+  }
+
+  private Names names() {
+    if (known == null) {
+      List<String> words = header.stream().filter(name -> !isFigure(name)).toList();
+      known =
+          new Names(
+              named(ColumnNames.comparable(header)),
+              named(ColumnNames.withoutLayout(words)).stream().distinct().toList());
+    }
+    return known;
   }
 
   /** If not, a row that has a figure in it is no header. */
@@ -101,6 +110,7 @@ final class RepeatedHeaders {
             nullWords,
             values.stream().map(value -> FILLER.matcher(value).replaceFirst("")).toList());
     List<String> row = named(ColumnNames.comparable(fields));
+    List<String> names = names().all;
     boolean same = !row.isEmpty() && row.equals(names);
     boolean allowed = Allowance.LOOKALIKES.isIn(options);
     if (options.hasOutput()) {
@@ -128,11 +138,12 @@ final class RepeatedHeaders {
   }
 
   private boolean resemblesHeader(List<String> fields, List<String> row) {
-    if (!row.isEmpty() && row.containsAll(names)) {
+    if (!row.isEmpty() && row.containsAll(names().all)) {
       return true;
     } else if (!haveFigures() && fields.stream().anyMatch(RepeatedHeaders::isFigure)) {
       return false;
     }
+    List<String> words = names().words;
     long shared = words.stream().filter(ColumnNames.withoutLayout(fields)::contains).count();
     if (haveFigures() && shared > 0) {
       // As the first header has its figures, so must this one.

@@ -10,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
@@ -43,6 +44,8 @@ record Content(
   /** An archive can be made to hold itself. */
   private static final int MOST_LAYERS = 4;
 
+  private static final int SMALL_FILE_BYTES = 1 << 10;
+
   public static Content of(
       InputStream stored, Source.Span span, TextOptions options, long memoryBytes)
       throws IOException {
@@ -67,7 +70,7 @@ record Content(
           () -> verbatim);
     }
     InputStream text = decode(stored, span.wholeFile(), options, memoryBytes, MOST_LAYERS);
-    byte[] start = text.readNBytes(Head.LOOKAHEAD);
+    byte[] start = start(text, Head.LOOKAHEAD);
     int mark = droppedMark(start, options);
     var readAhead = new ByteArrayInputStream(start, mark, start.length);
     return new Content(
@@ -86,7 +89,7 @@ record Content(
   private static InputStream decode(
       InputStream stored, boolean wholeFile, TextOptions options, long memoryBytes, int layers)
       throws IOException {
-    byte[] start = stored.readNBytes(FileKind.LOOKAHEAD);
+    byte[] start = start(stored, FileKind.LOOKAHEAD);
     FileKind kind = FileKind.of(start, start.length);
     InputStream bytes = new SequenceInputStream(new ByteArrayInputStream(start), stored);
     Charset charset = TextOptionsCheck.charset(options);
@@ -121,6 +124,16 @@ record Content(
               problem + "; if it is text, give its --encoding, or --encoding bytes for none");
       default -> throw new BadRecordException(problem + "; jobs read text and CSV");
     };
+  }
+
+  /** As {@link InputStream#readNBytes(int)}, which would clear 16 kB for the smallest file. */
+  private static byte[] start(InputStream bytes, int most) throws IOException {
+    byte[] first = bytes.readNBytes(SMALL_FILE_BYTES);
+    if (first.length < SMALL_FILE_BYTES) {
+      return first;
+    }
+    byte[] rest = bytes.readNBytes(most - first.length);
+    return ByteBuffer.allocate(first.length + rest.length).put(first).put(rest).array();
   }
 
   private static InputStream toUtf8(InputStream bytes, Charset charset, boolean certain) {

@@ -36,10 +36,7 @@ public final class Places {
     ownColumns = own.size();
     this.description = description;
     for (int place = 0; place < names.size(); place++) {
-      String name = names.get(place);
-      exact.merge(name, place, (_, _) -> REPEATED);
-      loose.merge(loosely(name), place, (_, _) -> REPEATED);
-      bare.merge(ColumnNames.withoutLayout(name), place, (_, _) -> REPEATED);
+      exact.merge(names.get(place), place, (_, _) -> REPEATED);
     }
     // Not on first use: a branch taken once per file would make the JIT drop the compiled map.
     byId = findAll();
@@ -95,7 +92,16 @@ public final class Places {
   }
 
   private int find(String name) {
-    int place = exact.getOrDefault(name, loose.getOrDefault(loosely(name), MISSING));
+    int place = exact.getOrDefault(name, MISSING);
+    if (place != MISSING) {
+      return place;
+    } else if (loose.isEmpty()) {
+      for (int each = 0; each < names.size(); each++) {
+        loose.merge(loosely(names.get(each)), each, (_, _) -> REPEATED);
+        bare.merge(ColumnNames.withoutLayout(names.get(each)), each, (_, _) -> REPEATED);
+      }
+    }
+    place = loose.getOrDefault(loosely(name), MISSING);
     if (place != MISSING) {
       return place;
     }

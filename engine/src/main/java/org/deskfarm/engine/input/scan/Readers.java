@@ -34,13 +34,13 @@ public final class Readers {
   /** Only these can be judged here. Other maps may read the rest of a file that was cut. */
   private final InputAgreement wholeFilesOfLines = new InputAgreement(RecordKind.LINES);
 
-  private final Map<String, Dates> dates = new HashMap<>();
+  private final Map<String, Dates> dates;
   public final PlanMaker plans;
   @Nullable ParquetFile lastParquet;
 
   /** For reading outside a task. */
   public Readers(RecordKind records, TextOptions jobOptions, PlanMaker plans) {
-    this(records, jobOptions, plans, 0, false, false);
+    this(records, jobOptions, plans, 0, false, false, new HashMap<>());
   }
 
   public Readers(Program program, PlanMaker plans) {
@@ -50,7 +50,14 @@ public final class Readers {
         plans,
         program.getMemoryBytes(),
         program.hasStreaming(),
-        program.hasStage());
+        program.hasStage(),
+        new HashMap<>());
+  }
+
+  /** For a query's next file, which needn't agree with the earlier ones. */
+  public Readers anew() {
+    return new Readers(
+        RecordKind.CSV_ROWS, jobOptions, plans, memoryBytes, feedsScript, ofQuery, dates);
   }
 
   private Readers(
@@ -59,7 +66,9 @@ public final class Readers {
       PlanMaker plans,
       long memoryBytes,
       boolean feedsScript,
-      boolean ofQuery) {
+      boolean ofQuery,
+      Map<String, Dates> dates) {
+    this.dates = dates;
     this.plans = plans;
     this.ofQuery = ofQuery;
     this.feedsScript = feedsScript;

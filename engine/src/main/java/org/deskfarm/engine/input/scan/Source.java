@@ -135,8 +135,9 @@ public final class Source {
 
   static List<Source> ofSplits(List<Split> splits, Map<Long, Extent> extents, Lookahead lookahead) {
     List<Source> sources = new ArrayList<>();
+    var pack = new LastPack();
     for (Split split : splits) {
-      var stored = new StoredSplit(split, extents, lookahead, sources.size());
+      var stored = new StoredSplit(split, extents, lookahead, pack, sources.size());
       TextOptions reading = split.hasReading() ? split.getReading() : null;
       var source =
           new Source(

@@ -34,11 +34,14 @@ final class StoredSplit {
   private final Split split;
   private final Map<Long, Extent> extents;
   private final Lookahead lookahead;
+  private final LastPack pack;
 
   /** Among its task's splits. */
   private final int number;
 
-  StoredSplit(Split split, Map<Long, Extent> extents, Lookahead lookahead, int number) {
+  StoredSplit(
+      Split split, Map<Long, Extent> extents, Lookahead lookahead, LastPack pack, int number) {
+    this.pack = pack;
     this.lookahead = lookahead;
     this.number = number;
     this.split = split;
@@ -217,13 +220,21 @@ final class StoredSplit {
     private SectionStream current() throws IOException {
       if (body == null || leftInChunk == 0) {
         Chunk chunk = split.getChunks(opened++);
-        SectionReader whole =
-            section(files, chunk, Cut.BODY_SECTION).tellingOfParts(lookahead::readsOn);
-        body = Enclosures.text(chunk, split.getKey(), whole).asStream();
+        body = text(chunk).asStream();
         body.skipNBytes(Enclosures.startOfText(chunk));
         leftInChunk = chunk.getLength();
       }
       return body;
+    }
+
+    private SectionReader text(Chunk chunk) throws IOException {
+      if (!chunk.getEnclosed()) {
+        return section(files, chunk, Cut.BODY_SECTION).tellingOfParts(lookahead::readsOn);
+      }
+      return Enclosures.open(
+          chunk,
+          split.getKey(),
+          pack.body(chunk.getObject().getId(), () -> section(files, chunk, Cut.BODY_SECTION)));
     }
   }
 }
