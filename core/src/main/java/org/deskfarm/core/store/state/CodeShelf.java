@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BinaryOperator;
 import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -35,7 +34,7 @@ public final class CodeShelf {
   /** A client that has stored code submits its job within this time, or has gone. */
   private static final long AWAITED_MILLIS = Duration.ofHours(1).toMillis();
 
-  final UsageLedger usage = new UsageLedger();
+  final UsageLedger usage = new UsageLedger(null);
 
   private final StoreClock clock;
   private final ObjectTable table;
@@ -87,7 +86,7 @@ public final class CodeShelf {
         usedBy(put, old == null ? CodeFact.getDefaultInstance() : old)
             .setManifest(manifest)
             .build());
-    count(put.getPath(), manifest, Usage::plus);
+    count(put.getPath(), manifest, true);
     if (old != null) {
       release(old);
     }
@@ -157,7 +156,7 @@ public final class CodeShelf {
     while (in.at(StoreFact.KindCase.CODE)) {
       CodeFact file = in.next().getCode();
       keep(file);
-      count(file.getPath(), file.getManifest(), Usage::plus);
+      count(file.getPath(), file.getManifest(), true);
     }
   }
 
@@ -176,12 +175,12 @@ public final class CodeShelf {
 
   private void release(CodeFact file) {
     holdings.release(file.getManifest());
-    count(file.getPath(), file.getManifest(), Usage::minus);
+    count(file.getPath(), file.getManifest(), false);
   }
 
-  private void count(String path, Manifest file, BinaryOperator<Usage> sign) {
+  private void count(String path, Manifest file, boolean adds) {
     String user = userOf(path);
-    usage.set(user, sign.apply(usage.of(user), Usage.of(file.getChunksList())));
+    usage.charge(user, Usage.of(file.getChunksList()), adds);
   }
 
   private void keep(CodeFact file) {

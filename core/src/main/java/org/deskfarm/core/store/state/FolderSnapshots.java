@@ -80,7 +80,7 @@ public final class FolderSnapshots {
   }
 
   /** Of the files that only they have. */
-  final UsageLedger usage = new UsageLedger();
+  final UsageLedger usage;
 
   private final StoreClock clock;
   private final Namespace names;
@@ -94,6 +94,7 @@ public final class FolderSnapshots {
   FolderSnapshots(StoreClock clock, Namespace names) {
     this.clock = clock;
     this.names = names;
+    usage = names.trash.twins.snapshots;
   }
 
   void apply(SnapshotChange change, Identity user) {

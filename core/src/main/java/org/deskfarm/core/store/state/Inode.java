@@ -68,6 +68,9 @@ public final class Inode {
   /** It has left the tree and the trash. */
   public boolean onlyInSnapshots;
 
+  /** Another file may have its objects: see {@link Twins}. */
+  boolean twinned;
+
   /** Only means something while a snapshot is written. */
   int numberInSnapshot;
 
@@ -246,6 +249,7 @@ public final class Inode {
     var twin = new Inode(newOwner, isFolder() ? date : createdMillis, manifest);
     twin.origin = origin;
     if (!isFolder()) {
+      twin.twinned = true;
       twin.birth = birth;
       twin.preparation = preparation;
       twin.stamp = stamp;
@@ -610,6 +614,7 @@ public final class Inode {
         fact(name, out)
             .clearOwner()
             .clearPayer()
+            .clearTwinned()
             .clearSharing()
             .clearCreatedMillis()
             .clearBirth()
@@ -624,7 +629,7 @@ public final class Inode {
   private NodeFact.Builder fact(String name, Snapshot.Writer out) {
     var fact = NodeFact.newBuilder().setName(name).setOwner(owner).setCreatedMillis(createdMillis);
     if (manifest != null) {
-      fact.setSize(size);
+      fact.setSize(size).setTwinned(twinned);
       out.number(name, this);
       if (!payer.equals(owner)) {
         fact.setPayer(payer);
@@ -667,6 +672,7 @@ public final class Inode {
             fact.hasManifest() ? PackedManifest.parse(fact.getManifest(), in.columns(fact)) : null);
     node.countColumns(fact.hasColumns()).birth = fact.getBirth();
     node.preparation = fact.getPreparation();
+    node.twinned = fact.getTwinned();
     node.stamp = fact.getStamp();
     node.place = fact.getPlace();
     node.payer = fact.getPayer().isEmpty() ? node.owner : fact.getPayer().intern();

@@ -33,7 +33,7 @@ public final class Namespace {
   public final FolderSnapshots snapshots;
   public final UserGroups groups = new UserGroups();
   public final Quotas quotas = new Quotas();
-  final UsageLedger usage = new UsageLedger();
+  final UsageLedger usage;
   final Reservations reservations = new Reservations();
   final MissingParts missingParts = new MissingParts(this);
   private Inode root = Inode.folder(Inode.SHARED, 0);
@@ -42,6 +42,7 @@ public final class Namespace {
   Namespace(StoreClock clock, Trash trash) {
     this.clock = clock;
     this.trash = trash;
+    usage = trash.twins.tree;
     snapshots = new FolderSnapshots(clock, this);
     trash.offerFilesTo(snapshots::keeps);
   }

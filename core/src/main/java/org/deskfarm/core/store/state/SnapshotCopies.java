@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.SnapshotCopied;
@@ -73,11 +76,29 @@ public final class SnapshotCopies {
     if (snapshot == null) {
       throw new Refused(NOT_FOUND, "the snapshot has just been removed");
     }
+    markTwinned(snapshot.node());
     Inode copy =
         snapshot.node().twin(copied.getOwner(), catalogue.clock.date).paidBy(copied.getPayer());
     copy.sharedLike(names.find(copied.getPath()));
     copy.files().forEach(file -> file.packed().forEachObject(catalogue.holdings::hold));
     names.attach(copied.getPath(), copy, copied.getOwner(), false);
+  }
+
+  private void markTwinned(Inode kept) {
+    BiConsumer<UsageLedger, Inode> mark =
+        (ledger, file) -> ledger.recount(file, _ -> file.twinned = true);
+    Set<Inode> left = kept.files().filter(file -> !file.twinned).collect(Collectors.toSet());
+    for (Trash.Item item : names.trash.items()) {
+      item.node()
+          .forEachNode(
+              node -> {
+                if (left.remove(node)) {
+                  mark.accept(names.trash.usage, node);
+                }
+              });
+    }
+    left.forEach(
+        file -> mark.accept(file.onlyInSnapshots ? names.snapshots.usage : names.usage, file));
   }
 
   private FolderSnapshots.@Nullable Kept find(String path, String name) {

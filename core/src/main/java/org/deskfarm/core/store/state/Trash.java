@@ -49,7 +49,8 @@ public final class Trash {
     }
   }
 
-  final UsageLedger usage = new UsageLedger();
+  final Twins twins = new Twins();
+  final UsageLedger usage = twins.trash;
 
   private final StoreClock clock;
   private final ObjectLifecycle holdings;
