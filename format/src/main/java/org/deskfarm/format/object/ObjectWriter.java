@@ -23,6 +23,12 @@ public final class ObjectWriter {
   /** The size of the frames that {@link #write} makes. */
   public static final int FRAME_BYTES = 256 << 10;
 
+  /** The size of those that {@link #writeSeekable} makes, and that no other first frame has. */
+  static final int SEEKABLE_FRAME_BYTES = 64 << 10;
+
+  /** Bytes that zstd has left alone are read several times as quickly. */
+  private static final double WORTH_OF_SEEKABLE = 1.5;
+
   /** The most that {@link #writeFrame} takes. */
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
@@ -151,6 +157,17 @@ public final class ObjectWriter {
     }
   }
 
+  /**
+   * Writes all of a section that has been compressed already, and of which a {@link
+   * SeekableSection} will want only some parts.
+   */
+  public void writeSeekable(byte[] bytes, int length) throws IOException {
+    requireUnfinished();
+    for (int at = 0; at < length; at += SEEKABLE_FRAME_BYTES) {
+      addFrame(bytes, at, Math.min(SEEKABLE_FRAME_BYTES, length - at), WORTH_OF_SEEKABLE);
+    }
+  }
+
   /** Appends {@code textLength} bytes, given as the table that a {@code TableWriter} made. */
   public void writeTable(byte[] table, int size, int textLength) throws IOException {
     requireUnfinished();
@@ -223,6 +240,11 @@ public final class ObjectWriter {
   }
 
   private void addFrame(byte[] bytes, int offset, int length) throws IOException {
+    addFrame(bytes, offset, length, 1);
+  }
+
+  /** It is compressed if that makes it more than {@code worth} times as small. */
+  private void addFrame(byte[] bytes, int offset, int length, double worth) throws IOException {
     tables.flush();
     boolean tryCompressing = compress && length >= SMALLEST_COMPRESSED;
     int room = tryCompressing ? (int) Zstd.compressBound(length) : length;
@@ -234,7 +256,7 @@ public final class ObjectWriter {
             workspace.compressor().compressByteArray(output, body, room, bytes, offset, length);
       }
     }
-    if (packed >= length) {
+    if (worth * packed >= length) {
       packed = length;
       System.arraycopy(bytes, offset, output, body, length);
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads any part of a chunk's body, and leaves most other frames on the disk. Only a frame's seal
  * vouches for its length, so a frame is passed over only where it is known to be a full one: after
- * the writer has given up looking for tables.
+ * the writer has given up looking for tables, or if the first shows that all have one small size.
  */
 public final class SeekableSection {
   /** Those that a writer may cut at a line's end: a file's first, and three tries at a table. */
@@ -31,6 +31,7 @@ public final class SeekableSection {
   private final LinkedHashMap<Integer, byte[]> kept = new LinkedHashMap<>(16, 0.75f, true);
   private int passedBytes;
   private int textFrames;
+  private boolean small;
 
   public SeekableSection(long id, SectionReader unread) {
     this.id = id;
@@ -65,11 +66,14 @@ public final class SeekableSection {
       throw new DamagedObjectException(id, "it is shorter than its chunk");
     } else if (ahead.isAtText()) {
       frames.put(passedBytes, new SectionReader(ahead));
-      if (++textFrames <= UNEVEN_FRAMES
-          || length != ObjectWriter.FRAME_BYTES
-          || !ahead.skipFrame()) {
+      boolean full =
+          small
+              ? length == ObjectWriter.SEEKABLE_FRAME_BYTES
+              : ++textFrames > UNEVEN_FRAMES && length == ObjectWriter.FRAME_BYTES;
+      if (!full || !ahead.skipFrame()) {
         var _ = keep(passedBytes, ahead);
       }
+      small |= passedBytes == 0 && length == ObjectWriter.SEEKABLE_FRAME_BYTES;
     } else {
       textFrames = 0;
       frames.put(passedBytes, null);

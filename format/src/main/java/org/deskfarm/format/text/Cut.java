@@ -32,6 +32,7 @@ public final class Cut {
   private final Runnable recycle;
   private boolean released;
   private boolean hasTables;
+  private boolean ofRun;
   boolean endsFile;
 
   Cut(Chunk chunk, byte[] head, int headChecksum, byte[] bytes, Runnable recycle) {
@@ -52,15 +53,19 @@ public final class Cut {
   }
 
   /**
-   * This cut, of a run of bytes that was cut by itself and begins at {@code start} in its file.
+   * This cut, of a run of a Parquet file's bytes that was cut by itself and begins at {@code start}
+   * in its file.
    *
    * @param isRecord the whole run is one record; otherwise none starts in it
    */
   public Cut inRun(long start, boolean isRecord) {
     int first = isRecord && chunk.getOffset() == 0 ? 0 : -1;
     var moved = chunk.toBuilder().setOffset(start + chunk.getOffset()).clearLine();
-    return new Cut(
-        moved.setLineStart(first).setRowStart(first).build(), new byte[0], 0, bytes(), recycle);
+    var cut =
+        new Cut(
+            moved.setLineStart(first).setRowStart(first).build(), new byte[0], 0, bytes(), recycle);
+    cut.ofRun = true;
+    return cut;
   }
 
   /** The chunk is the first {@code chunk().getLength()} of these. */
@@ -104,7 +109,13 @@ public final class Cut {
     var writer = new ObjectWriter(id, key, out);
     writer.write(head, 0, head.length);
     writer.endSection();
-    hasTables = new Body(bytes(), chunk.getLength(), writer).write(chunk.getOffset() == 0);
+    boolean startsFile = chunk.getOffset() == 0;
+    if (ofRun
+        || (startsFile && FileKind.certainly(bytes(), chunk.getLength()) == FileKind.PARQUET)) {
+      writer.writeSeekable(bytes(), chunk.getLength());
+    } else {
+      hasTables = new Body(bytes(), chunk.getLength(), writer).write(startsFile);
+    }
     writer.endSection();
     return writer.finish();
   }

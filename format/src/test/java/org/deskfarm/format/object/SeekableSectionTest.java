@@ -17,11 +17,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SeekableSectionTest {
   private static final byte[] KEY = new byte[32];
 
+  /** In place of a number of rows. */
+  private static final int PARQUET = -1;
+
   private final Random random = new Random(1);
   private long bytesRead;
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 60_000, 200_000})
+  @ValueSource(ints = {PARQUET, 0, 60_000, 200_000})
   void anyPartIsWhatWasWritten(int rowsAtStart) throws IOException {
     byte[] content = content(rowsAtStart);
     SeekableSection body = store(content);
@@ -43,10 +46,20 @@ class SeekableSectionTest {
     assertThat(bytesRead).isLessThan(6L * ObjectWriter.FRAME_BYTES);
   }
 
+  @Test
+  void littleMoreThanAColumnOfParquetIsRead() throws IOException {
+    assertThat(store(content(PARQUET)).read(8_000_000, new byte[1], 0, 1)).isOne();
+    assertThat(bytesRead).isLessThan(ObjectWriter.FRAME_BYTES);
+  }
+
   private byte[] content(int rows) {
     byte[] content = new byte[9_000_000];
     random.nextBytes(content);
     var text = ByteBuffer.wrap(content);
+    if (rows == PARQUET) {
+      text.put("PAR1\u0015".getBytes(UTF_8));
+      Arrays.fill(content, 3_000_000, 4_000_000, (byte) 0);
+    }
     for (int row = 0; row < rows; row++) {
       text.put((row + "," + random.nextInt(9_999) + "\n").getBytes(UTF_8));
     }

@@ -337,9 +337,9 @@ public final class ParquetFile implements Closeable {
             .max()
             .orElse(0);
     for (; position < bytes.size(); position += SEARCH_BYTES - JOINT.length()) {
-      ByteBuffer some =
-          new Input().readRange(position, (int) Math.min(SEARCH_BYTES, bytes.size() - position));
-      if (ISO_8859_1.decode(some).toString().contains(JOINT)) {
+      byte[] some =
+          new Input().read(position, (int) Math.min(SEARCH_BYTES, bytes.size() - position));
+      if (new String(some, ISO_8859_1).contains(JOINT)) {
         return true;
       }
     }
@@ -357,15 +357,19 @@ public final class ParquetFile implements Closeable {
   private final class Input implements InputFile {
     @Override
     public ByteBuffer readRange(long offset, int length) throws IOException {
+      return ByteBuffer.wrap(read(offset, length));
+    }
+
+    byte[] read(long offset, int length) throws IOException {
       if (offset == 0 && length == MAGIC.length) {
         // Only the first split has these.
-        return ByteBuffer.wrap(MAGIC.clone());
+        return MAGIC.clone();
 
       } else if (offset < 0 || length < 0 || offset + length > bytes.size()) {
         throw new IOException("it points past its end");
       }
       try {
-        return ByteBuffer.wrap(bytes.read(offset, length));
+        return bytes.read(offset, length);
       } catch (IOException e) {
         readFailure = TaskException.of(e);
         throw e;
