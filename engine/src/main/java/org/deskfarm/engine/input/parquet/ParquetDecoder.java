@@ -69,7 +69,7 @@ final class ParquetDecoder {
         pages = null;
         return false;
       }
-      pages = file.pages(column, groups.next(), budget);
+      pages = file.pages(column, groups.next(), budget).after(pages);
     }
     unread = pages.values();
     return true;

@@ -80,6 +80,12 @@ final class ParquetPages {
     }
   }
 
+  /** Takes over the memory of the row group before. */
+  ParquetPages after(@Nullable ParquetPages earlier) {
+    content = earlier == null ? content : earlier.content;
+    return this;
+  }
+
   /** Moves to the next page that has values, or returns false. */
   boolean next() throws IOException {
     while (valuesLeft > 0) {
@@ -220,7 +226,8 @@ final class ParquetPages {
             && isCompressed(page.header)
             && chunk.codec() != CompressionCodec.UNCOMPRESSED;
     int room = Math.addExact(size, Long.BYTES);
-    byte[] bytes = spare.length < room ? new byte[room] : spare;
+    // The next page is seldom of just the same size.
+    byte[] bytes = spare.length < room ? new byte[room + Math.min(room / 32, 1 << 16)] : spare;
     stored.get(bytes, 0, packed ? levels : size);
     if (packed) {
       ((ParquetCodecs) context.decompressorFactory())
