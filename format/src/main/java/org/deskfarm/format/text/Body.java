@@ -33,8 +33,7 @@ final class Body {
   /** Returns whether any of it became a table. */
   boolean write(boolean startsFile) throws IOException {
     if (startsFile) {
-      // Readers look here for the file's kind and its header.
-      writeLines();
+      writeStart();
     }
     if (length - at >= SMALLEST_TABLE) {
       try (var tables = new TableWriter(commonestDelimiter())) {
@@ -43,6 +42,21 @@ final class Body {
     }
     out.write(bytes, at, length - at);
     return hasTables;
+  }
+
+  /** Readers look here for the file's kind and its header, and parse it far more slowly. */
+  private void writeStart() throws IOException {
+    int limit = Math.min(length, Head.USUAL_LOOKAHEAD);
+    int end = Math.max(Head.of(bytes, limit).length, FileKind.SIGNATURE_BYTES) + 1;
+    while (end < limit && bytes[end - 1] != '\n') {
+      end++;
+    }
+    if (end < limit && Head.isSettledBy(bytes, end)) {
+      out.writeFrame(bytes, 0, end);
+      at = end;
+    } else {
+      writeLines();
+    }
   }
 
   private void writeTables(TableWriter tables) throws IOException {

@@ -118,6 +118,18 @@ public enum FileKind {
     return kind == WIDE || kind == HADOOP_BLOCKS ? TEXT : kind;
   }
 
+  /** Whether {@link #of} would take any file with this start for text. */
+  static boolean isTextWhateverFollows(byte[] start, int length) {
+    if (length < SIGNATURE_BYTES) {
+      return false;
+    }
+    var text = new String(start, 0, SIGNATURE_BYTES, ISO_8859_1);
+    return !hasUnprintable(text)
+        && bySignature(text) == TEXT
+        && !inflates(text, false)
+        && !BareBlocks.fit(ByteBuffer.wrap(start, 0, length), false);
+  }
+
   private static FileKind bySignature(String start) {
     for (FileKind kind : start.isEmpty() ? List.<FileKind>of() : startingWith(start.charAt(0))) {
       if (kind.signature.matcher(start).lookingAt()) {

@@ -11,7 +11,15 @@ public final class Head {
   /** How much of a file decides its head: one more byte tells whether a row ends at the limit. */
   public static final int LOOKAHEAD = MAX_BYTES + 1;
 
+  /** As a rule so much of a file shows its kind and its head. */
+  public static final int USUAL_LOOKAHEAD = 32 << 10;
+
   private Head() {}
+
+  /** Whether a file that starts so is text with this head, whatever follows. */
+  public static boolean isSettledBy(byte[] start, int length) {
+    return FileKind.isTextWhateverFollows(start, length) && of(start, length).length < length;
+  }
 
   /**
    * The whole rows, within both limits, at the start of a file.

@@ -44,7 +44,7 @@ record Content(
   /** An archive can be made to hold itself. */
   private static final int MOST_LAYERS = 4;
 
-  private static final int SMALL_FILE_BYTES = 1 << 10;
+  private static final int SMALL_FILE_BYTES = FileKind.SIGNATURE_BYTES;
 
   public static Content of(
       InputStream stored, Source.Span span, TextOptions options, long memoryBytes)
@@ -69,8 +69,13 @@ record Content(
           charset,
           () -> verbatim);
     }
-    InputStream text = decode(stored, span.wholeFile(), options, memoryBytes, MOST_LAYERS);
-    byte[] start = start(text, Head.LOOKAHEAD);
+    InputStream text = stored;
+    byte[] start = firstFrame(stored);
+    if (!named.equals(UTF_8) || !Head.isSettledBy(start, start.length)) {
+      text = new SequenceInputStream(new ByteArrayInputStream(start), stored);
+      text = decode(text, span.wholeFile(), options, memoryBytes, MOST_LAYERS);
+      start = start(text, Head.LOOKAHEAD);
+    }
     int mark = droppedMark(start, options);
     var readAhead = new ByteArrayInputStream(start, mark, start.length);
     return new Content(
@@ -124,6 +129,17 @@ record Content(
               problem + "; if it is text, give its --encoding, or --encoding bytes for none");
       default -> throw new BadRecordException(problem + "; jobs read text and CSV");
     };
+  }
+
+  /** Tables may follow that frame, and would be spelled out if it read on. */
+  private static byte[] firstFrame(InputStream stored) throws IOException {
+    byte[] first = stored.readNBytes(SMALL_FILE_BYTES);
+    if (first.length < SMALL_FILE_BYTES) {
+      return first;
+    }
+    byte[] all = Arrays.copyOf(first, Head.USUAL_LOOKAHEAD);
+    int more = stored.read(all, first.length, all.length - first.length);
+    return Arrays.copyOf(all, first.length + Math.max(0, more));
   }
 
   /** As {@link InputStream#readNBytes(int)}, which would clear 16 kB for the smallest file. */

@@ -126,6 +126,20 @@ class TableRowsTest {
   }
 
   @Test
+  void onlyTheHeadOfASmallFileIsReadAsText() throws IOException {
+    var random = new Random(1);
+    var text = new StringBuilder("id,amount,note\n");
+    for (int row = 0; row < ROWS; row++) {
+      text.append(row + "," + random.nextInt(1_000_000) + ",paid\n");
+    }
+    byte[] file = text.toString().getBytes(UTF_8);
+    Function<Row, String> view = row -> row.getLong(ID) + " " + row.getLong(AMOUNT);
+    assertThat(read(StoredFile.put(folder, file, 22_000_000).sources(CSV_ROWS, 1), DEFAULTS, view))
+        .isEqualTo(read(Records.local(file), DEFAULTS, view));
+    assertThat(rowsFromTables).isGreaterThan(ROWS - 100);
+  }
+
+  @Test
   void aJobsOwnDateFormatStillApplies() throws IOException {
     assertReadAlike(file(",", false, false), DEFAULTS.toBuilder().setDateFormat("yyyy-dd-MM"));
     assertThat(rowsFromTables).isPositive();
