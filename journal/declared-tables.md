@@ -18,7 +18,7 @@
 - **A statement writes only the vectors that it touches,** and the latest folders of them once those rival an older one in size. At first it wrote all, which is about 0.2% of a table with 5% dead. It still reads all.
 - **The hash is MD5's,** since DuckDB's own may change between releases.
 - **`sync` stages files and then inserts them,** so its checks for bad files hold unchanged. It writes a load twice.
-- **`snapshot restore` shares the snapshot's objects.** Until the trash is emptied, a file that is also there counts twice in a quota.
+- **`snapshot restore` shares the snapshot's objects.** At first a file that was also in the trash counted twice in a quota. A restore now marks both, and `Twins` charges each content once. Counting every file by its content would have cost each seat a map entry for each.
 
 ## Compaction
 

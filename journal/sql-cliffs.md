@@ -46,3 +46,23 @@ Only a pack that is one split could come near, and a pack's files may have diffe
 
 **Long `IN` lists.** At 50,000 values the planner's 256 MB ran out, and it now has 2 GB. Each task then took 10 s to bind 100,000 casts, on a busy machine, so a list of over 500 now reaches it as one text.
 Planning such a list still took 20 s there, in DuckDB's JSON. Showing DuckDB a shortened list was rejected: it folds constants, and could decide a condition on the short list.
+
+## The third round: small files
+
+`a705a2cd` and this ran in turn, three times each, on four quiet cores. 100,000 files took 6.8, 8.8 and 8.7 s before, and 4.4, 4.7 and 4.7 after: **53 times** the single file's 0.09 s, where it was 79.
+Each change is given by its share of a profile before and after, on a busy machine. The workers went from 9.0 CPU s to 3.9.
+
+| Change | CPU s before | After |
+|---|--:|--:|
+| A task decodes a pack once, and not once for each of its 128 files | 1.9 | 0.1 |
+| Buffers of 1 kB for a file's start, where the library cleared 16 | 0.6 | Not seen |
+| A header's other spellings are made only when a row or a name needs them | 1.0 | 0.4 |
+| Only the signatures that the first byte allows are tried | 0.6 | 0.2 |
+| One feed for all of a map's splits, so a block has 2,048 rows and not 10 | 0.5 | 0.3 |
+| The leader derives a pack's key once in a row | Half of its derivations | |
+
+Jobs get all but the feed.
+
+**A pack as one split was weighed, and not built.** It would save the search for splits, which is under a tenth of what is left. Each file would still need its own key, since a pack's files may have different readers, and its own verdict and path.
+The leader's one thread now bounds the query, at about 40 µs a file: a third to derive keys and make orders, and the rest to freeze the input, list it and count winners. Twice the single file's time leaves 2 µs.
+Only a merged copy could meet that, and `CREATE TABLE ... AS` makes one.

@@ -155,3 +155,29 @@ The warm round went from 123 CPU s to 100 and 95, in single runs on a busy machi
 Spark was not timed in turn with it on a quiet machine, so four times its speed is not shown. By the CPU alone, the earlier 2.9 would now be about 3.7. One cold round of each, at a load of 95, took 56 s and Spark 176.
 
 The decoder gave DuckDB's digest for 41 files from pyarrow, of both page versions, five codecs and four encodings.
+
+## Parquet in small frames
+
+In TPC-H at scale 3 the store's own decoding was 22% of the workers' 60 CPU s, and zstd 13. A column of a row group has 15 to 600 kB, and a frame had 256, so three quarters of that went on frames of which only a part was wanted.
+
+| Option | Verdict |
+|---|---|
+| Frames that end where columns do | They need a sealed index, since a reader may pass a frame only if it knows its length. That is a new format, for a tenth more than the next |
+| **Frames of 64 kB, which the first one announces by its length** | Older readers still read them |
+| **zstd only where it takes a third off,** as a table may be half as large again as text | The stored files grow by 12%. A query still reads fewer bytes |
+| Keep decoded pages in the worker | It would flatter a benchmark, take a task's memory, and outlive a purge |
+| Our own Snappy, again. One array for input and output makes its loop free of branches | Slower than the library on four of seven pages. With branches it is about 15% quicker, or 4% of all |
+
+The two were made together: the store's share fell to 10%, and the workers' time to 50 s.
+
+`bench/sql --scale 4 --parquet --peers 4 --slots 1`, on four quiet cores, in turn, three times each. Other benchmarks had 12 more cores. Spark ran in one process, beside the older build, and its answers were not checked.
+
+| Seconds for 22 queries | First round | Second | Third |
+|---|---|---|---|
+| `a705a2cd` | 36.0, 41.6, 37.4 | 27.0, 30.7, 26.9 | 27.7, 26.4, 27.3 |
+| With those frames, and one buffer for a column's row groups | 33.3, 35.0, 32.0 | 25.1, 22.6, 22.5 | 21.9, 22.5, 23.1 |
+| Spark SQL | 100.0, 110.1, 103.4 | 88.7, 80.4, 82.5 | |
+| DuckDB on the local files | 7.6 to 8.8 | 6.8 to 7.8 | |
+
+By the second round's medians that is **3.65 times** Spark's speed, from 3.05. The worst pair gives 3.2.
+Of the workers' time, Snappy now has 24%, DuckDB 26%, and no other step over 6%. The peers and the client have a fifth of all, and the cores are idle for a fifth, between 96 stages.
