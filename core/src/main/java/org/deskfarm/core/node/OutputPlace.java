@@ -1,5 +1,6 @@
 package org.deskfarm.core.node;
 
+import org.deskfarm.core.transfer.RecentChains;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.format.wire.LeftFile;
@@ -16,9 +17,6 @@ import org.deskfarm.format.wire.TaskOutput;
  * @param crosses whether that is another floor than the writer's, which then keeps no copy
  */
 public record OutputPlace(ObjectRef object, Place place, boolean crosses) {
-  /** A larger output is spread more widely, by asking. */
-  private static final int MOST_ON_ADVICE = 8;
-
   /** In the order in which the output names them. */
   public static List<OutputPlace> of(StartAttempt order, TaskOutput output, String ownFloor) {
     List<OutputPlace> places = new ArrayList<>();
@@ -33,13 +31,13 @@ public record OutputPlace(ObjectRef object, Place place, boolean crosses) {
               .build();
       places.add(new OutputPlace(run.getObject(), place, !floor.equals(ownFloor)));
     }
-    Place.Builder part = Place.newBuilder().setPurpose(Purpose.FILE);
+    Place.Builder part = Place.newBuilder().setPurpose(Purpose.FILE).setJob(order.getTask().getJob());
     if (order.getOutputStays()) {
       part.setFloor(ownFloor);
     }
     for (int i = 0; i < output.getChunksCount(); i++) {
       Place.Builder place = part.clone();
-      if (i < MOST_ON_ADVICE) {
+      if (i < RecentChains.MOST_CHUNKS) {
         place.addAllAdvised(order.getOutputTargetsList());
       }
       places.add(new OutputPlace(output.getChunks(i).getObject(), place.build(), false));

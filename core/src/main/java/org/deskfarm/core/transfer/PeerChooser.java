@@ -23,6 +23,7 @@ public final class PeerChooser {
   private volatile double leniency = 1;
   final Suspects suspects;
   public final Shelves shelves;
+  final RecentChains chains;
   public final KeptLists lists = new KeptLists();
   private long salt;
 
@@ -39,6 +40,7 @@ public final class PeerChooser {
     this.connected = connected;
     suspects = new Suspects(millis);
     shelves = new Shelves(millis, suspects);
+    chains = new RecentChains(millis, suspects);
     grace = new Grace(millis);
   }
 

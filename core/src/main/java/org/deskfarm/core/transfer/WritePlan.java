@@ -43,6 +43,11 @@ public final class WritePlan {
   private final Set<String> doubted = new LinkedHashSet<>();
 
   private Shelves.@Nullable Write underWay;
+  private RecentChains.@Nullable Chain reusable;
+
+  /** The holders for which the leader is being asked, if its answer may serve further chunks. */
+  private @Nullable List<String> askedFor;
+
   private int hastyTries;
   private boolean hasty;
   private int stepsBeforeLastTry = -1;
@@ -74,13 +79,18 @@ public final class WritePlan {
                   .noneMatch(peer -> holders.contains(peer) || peers.suspects.contains(peer));
       return holds && failures.isEmpty() && doubted.isEmpty() ? wish.getAdvisedList() : null;
     }
-    return isRun()
-        ? peers.shelves.complete(
-            wish,
-            object.getSize(),
-            holders,
-            peer -> failures.containsKey(peer) || doubted.contains(peer))
-        : null;
+    if (isRun()) {
+      return peers.shelves.complete(
+          wish,
+          object.getSize(),
+          holders,
+          peer -> failures.containsKey(peer) || doubted.contains(peer));
+    } else if (wish.getJob() == 0 || !failures.isEmpty() || !doubted.isEmpty()) {
+      return null;
+    }
+    reusable = peers.chains.take(wish, holders);
+    askedFor = reusable == null ? holders : null;
+    return reusable == null ? null : reusable.targets();
   }
 
   /**
@@ -116,6 +126,10 @@ public final class WritePlan {
                 .noneMatch(peer -> doubted.contains(peer) || peers.suspects.contains(peer));
     hastyTries += hasty ? 1 : 0;
     underWay = isRun() ? peers.shelves.began(targets, object.getSize()) : null;
+    if (askedFor != null && askedFor.size() + targets.size() == COPIES) {
+      reusable = peers.chains.open(wish, askedFor, targets);
+    }
+    askedFor = null;
     return hasty;
   }
 
@@ -173,6 +187,10 @@ public final class WritePlan {
       peers.shelves.ended(underWay, whole);
       underWay = null;
     }
+    if (reusable != null && whole) {
+      peers.chains.delivered(reusable);
+    }
+    reusable = null;
   }
 
   private void note(WriteOutcome outcome, boolean failureIsFinal) {

@@ -1,5 +1,8 @@
 package org.deskfarm.core.transfer;
 
+import org.deskfarm.format.wire.Purpose;
+import java.util.stream.Collectors;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class WritePlanTest {
   private long now;
+  private int named;
   private final PeerChooser peers = new PeerChooser("here", () -> now, new Random(1), _ -> false);
   private final WritePlan plan =
       new WritePlan(peers, ObjectRef.getDefaultInstance(), Place.getDefaultInstance(), List.of());
@@ -60,6 +64,50 @@ class WritePlanTest {
 
     assertThat(write.known(List.of("self"))).isNull();
     assertThat(write.questions(List.of("self"))).allMatch(place -> place.getAdvisedCount() == 0);
+  }
+
+  @Test
+  void aTaskAsksOnceForSeveralChunksAndStillSpreadsALargeOutput() {
+    Map<List<Contact>, Long> chunks =
+        Stream.generate(() -> storeChunk(true))
+            .limit(100)
+            .collect(Collectors.groupingBy(targets -> targets, Collectors.counting()));
+
+    assertThat(chunks).hasSizeBetween(10, 25);
+    assertThat(chunks.values()).allMatch(count -> count <= 10);
+  }
+
+  @Test
+  void targetsAreNotUsedAgainAfterAFailureASuspicionOrAPause() {
+    assertThat(storeChunk(false)).isNotEqualTo(storeChunk(true));
+
+    List<Contact> suspected = storeChunk(true);
+    peers.suspect(suspected.getLast().getName());
+    List<Contact> stale = storeChunk(true);
+    assertThat(stale).isNotEqualTo(suspected);
+
+    now += 60_000;
+    assertThat(storeChunk(true)).isNotEqualTo(stale);
+  }
+
+  /** Returns its targets. The leader names new ones each time. */
+  private List<Contact> storeChunk(boolean delivered) {
+    Place wish = Place.newBuilder().setPurpose(Purpose.FILE).setJob(1).build();
+    var write = new WritePlan(peers, ObjectRef.getDefaultInstance(), wish, List.of());
+    List<Contact> targets = write.known(List.of("self"));
+    if (targets == null) {
+      targets =
+          Stream.generate(() -> Contact.newBuilder().setName("pc" + named++).build())
+              .limit(2)
+              .toList();
+    }
+    var _ = write.beginChain(targets);
+    if (delivered) {
+      write.chainEnded(WriteOutcome.getDefaultInstance());
+    } else {
+      write.abandon();
+    }
+    return targets;
   }
 
   /** Returns whether the try was a hasty one. */

@@ -1,5 +1,10 @@
 package org.deskfarm.core.jobs.shuffle;
 
+import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.TreeMap;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -27,6 +32,15 @@ final class ReducerAssignment implements Homes {
   /** Fetched in about a second, which beats waiting for another job's task. */
   private static final long QUICK_BYTES = 50_000_000;
 
+  /** Thousands of idle peers may ask, so a search stands for a millisecond for so many homes. */
+  private static final int HOMES_PER_MILLI = 50;
+
+  /** A home with so many ranges {@code waiting}, of which it would reduce {@code range} last. */
+  private record Laggard(WorkerState home, int waiting, double delay, int range) {
+    static final Comparator<Laggard> WORST_FIRST =
+        Comparator.comparingInt(Laggard::waiting).thenComparingDouble(Laggard::delay).reversed();
+  }
+
   private final LoggedJob job;
   private final SchedulerContext context;
   private final Bands bands;
@@ -38,8 +52,10 @@ final class ReducerAssignment implements Homes {
   private final BooleanSupplier mayGather;
   private final Map<Integer, Integer> claims = new HashMap<>();
 
-  /** By floor. Hundreds of idle peers may ask at once, and the answer is the same for all. */
-  private final Map<String, Long> noneSpareAt = new HashMap<>();
+  /** By band, the homes that could give a range up, as of the last search. */
+  private final Map<Integer, Queue<Laggard>> laggards = new TreeMap<>();
+
+  private long searchAt = Long.MIN_VALUE;
 
   ReducerAssignment(
       LoggedJob job,
@@ -146,45 +162,74 @@ final class ReducerAssignment implements Homes {
       ToDoubleFunction<WorkerState> delayMillis,
       boolean anyWillDo,
       Crossing crossing) {
-    long now = context.now();
-    List<Integer> longest = anyWillDo ? waiting(table.homeless) : new ArrayList<>();
-    longest.removeIf(range -> !bands.reads(idle, range));
-    if (longest.isEmpty()
-        && now != noneSpareAt.getOrDefault(idle.session.floor(), Long.MIN_VALUE)) {
-      double longestDelay = 0;
-      for (var home : table.homes.entrySet()) {
-        WorkerState worker = home.getKey();
-        if (home.getValue().size() < Math.max(1, longest.size())) {
-          continue;
-        }
-        List<Integer> queue = waiting(home.getValue());
-        if (queue.size() < Math.max(1, longest.size())) {
-          continue;
-        }
-        double delay = delayMillis.applyAsDouble(worker);
-        if (queue.size() == longest.size() && delay <= longestDelay) {
-          continue;
-        }
-        long bytes = sizes.bytes(queue.getLast());
-        boolean behind =
-            ((!worker.hasRoom(job.taskMemory(), now)
-                        && (slow
-                            || delay > bytes / HomeTable.PORT_BYTES_PER_MILLI
-                            || (bytes < QUICK_BYTES && !working(worker))))
-                    || queue.size() > worker.slots())
-                && !fetching(worker);
-        if ((worker.session.quiet(now) || bytes < TINY_BYTES || behind)
-            && (bands.reads(idle, queue.getLast())
-                || crossing.worthIt(queue.getLast(), (double) queue.size() / worker.slots()))) {
-          longest = queue;
-          longestDelay = delay;
-        }
+    for (int range : anyWillDo ? table.homeless.descendingSet() : Set.<Integer>of()) {
+      if (isWaiting(range) && bands.reads(idle, range)) {
+        return range;
       }
     }
-    if (longest.isEmpty()) {
-      noneSpareAt.put(idle.session.floor(), now);
+    Function<WorkerState, @Nullable Laggard> judge = home -> laggard(home, slow, delayMillis);
+    if (context.now() >= searchAt) {
+      searchAt = context.now() + 1 + table.homes.size() / HOMES_PER_MILLI;
+      laggards.values().forEach(Queue::clear);
+      table.homes.keySet().forEach(home -> enqueue(judge.apply(home)));
     }
-    return longest.isEmpty() ? null : longest.getLast();
+    return List.copyOf(laggards.values()).stream()
+        .flatMap(queue -> Stream.ofNullable(worst(queue, judge)))
+        .filter(
+            each ->
+                bands.reads(idle, each.range)
+                    || crossing.worthIt(each.range, (double) each.waiting / each.home.slots()))
+        .min(Laggard.WORST_FIRST)
+        .map(Laggard::range)
+        .orElse(null);
+  }
+
+  /** Those that have changed since the search are judged again. */
+  private @Nullable Laggard worst(
+      Queue<Laggard> queue, Function<WorkerState, @Nullable Laggard> judge) {
+    while (!queue.isEmpty()) {
+      Laggard now = judge.apply(queue.element().home);
+      if (now != null
+          && now.waiting == queue.element().waiting
+          && now.range == queue.element().range) {
+        return now;
+      }
+      queue.remove();
+      enqueue(now);
+    }
+    return null;
+  }
+
+  private void enqueue(@Nullable Laggard laggard) {
+    if (laggard != null) {
+      laggards
+          .computeIfAbsent(
+              job.shuffle.bandOf(laggard.range).getNumber(),
+              _ -> new PriorityQueue<>(Laggard.WORST_FIRST))
+          .add(laggard);
+    }
+  }
+
+  private @Nullable Laggard laggard(
+      WorkerState home, boolean slow, ToDoubleFunction<WorkerState> delayMillis) {
+    List<Integer> queue = new ArrayList<>(table.at(home));
+    queue.removeIf(range -> !isWaiting(range));
+    if (queue.isEmpty()) {
+      return null;
+    }
+    long now = context.now();
+    double delay = delayMillis.applyAsDouble(home);
+    long bytes = sizes.bytes(queue.getLast());
+    boolean behind =
+        ((!home.hasRoom(job.taskMemory(), now)
+                    && (slow
+                        || delay > bytes / HomeTable.PORT_BYTES_PER_MILLI
+                        || (bytes < QUICK_BYTES && !working(home))))
+                || queue.size() > home.slots())
+            && !fetching(home);
+    return home.session.quiet(now) || bytes < TINY_BYTES || behind
+        ? new Laggard(home, queue.size(), delay, queue.getLast())
+        : null;
   }
 
   private boolean working(WorkerState worker) {
@@ -197,10 +242,8 @@ final class ReducerAssignment implements Homes {
         .anyMatch(attempt -> attempt.job == job.id() && attempt.stage == Stage.FETCHING);
   }
 
-  private List<Integer> waiting(Collection<Integer> ranges) {
-    List<Integer> waiting = new ArrayList<>(ranges);
-    waiting.removeIf(range -> claims.getOrDefault(range, 0) > 0 || !reducible(range));
-    return waiting;
+  private boolean isWaiting(int range) {
+    return !claimed(range) && reducible(range);
   }
 
   private boolean reducible(int range) {
