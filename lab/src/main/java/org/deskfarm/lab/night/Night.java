@@ -107,7 +107,7 @@ public final class Night {
   private NightReport play(int otherJobs) {
     var history = new StoredHistory(site, evening, startMillis);
     NightSeat seat = site.seat;
-    long aheadMillis = site.scenario.rules().wakes() && evening.day() > 1 ? Waker.AHEAD_MILLIS : 0;
+    long aheadMillis = evening.day() > 1 ? Waker.AHEAD_MILLIS : 0;
     history.load(state, evening.presentAt(startMillis - aheadMillis));
     learnEarlierStarts(leadInMillis() + aheadMillis);
     seat.lead();
@@ -175,8 +175,9 @@ public final class Night {
   /** The job has begun at 18:00 on each of the days before. It is submitted in so long. */
   private void learnEarlierStarts(long untilSubmitMillis) {
     long due = site.seat.loop.wallClock() + untilSubmitMillis + Evening.JOB_START - startMillis;
+    long read = (long) (site.scenario.job().readBytes() * RiskCosts.STORED);
     for (int ago = evening.day(); ago > 0; ago--) {
-      site.seat.catalogue().habits.starts.began(due - Duration.ofDays(ago).toMillis());
+      site.seat.catalogue().habits.starts.began(due - Duration.ofDays(ago).toMillis(), read);
     }
   }
 

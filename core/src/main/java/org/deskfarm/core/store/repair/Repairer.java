@@ -96,7 +96,7 @@ public final class Repairer {
   public final AwaitedObjects awaited;
   private final Evictor evictor;
   private final Mover mover;
-  private final StateRescue stateRescue;
+  private final RescueAhead rescueAhead;
   private final Demands demands;
   private final DiskLimit diskLimit;
   private final RepairTrace trace;
@@ -163,7 +163,7 @@ public final class Repairer {
     decommissions = new DecommissionCheck(loop, catalogue, members, locator, verifier, tags);
     evictor =
         new Evictor(table, members, placer.headroom, underway, trimmer, groupChecks, reconcilers);
-    stateRescue = new StateRescue(catalogue, members, locator, underway, this::restoreForJob);
+    rescueAhead = new RescueAhead(catalogue, members, locator, underway, diskLimit, this::restoreForJob);
     shuffledAt = loop.now();
     lullAt = shuffledAt;
     tickedAt = shuffledAt;
@@ -236,7 +236,7 @@ public final class Repairer {
     beginPasses(now);
     pass();
     trace.tick(now);
-    stateRescue.tick(now, loop.wallClock());
+    rescueAhead.tick(now, loop.wallClock());
     seals.tick();
     if (!shuffling) {
       audit.tick();

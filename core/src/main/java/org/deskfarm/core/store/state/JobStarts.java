@@ -27,7 +27,11 @@ public final class JobStarts {
 
   private boolean largeJobRuns;
 
-  public void began(long date) {
+  private long lastBytes;
+
+  /** {@code bytes} is its input, as it is stored. */
+  public void began(long date, long bytes) {
+    lastBytes = bytes;
     starts.add(date);
     if (starts.size() > MOST) {
       starts.removeLong(0);
@@ -56,22 +60,28 @@ public final class JobStarts {
     return false;
   }
 
+  /** The stored size of the latest one's input. */
+  public long lastBytes() {
+    return lastBytes;
+  }
+
   /** A job that begins outside the {@code usualHours} is somebody's query. */
   void note(long date, long bytesBeingRead, int peers, boolean usualHours) {
     boolean large = bytesBeingRead >= LARGE_BYTES_PER_PEER * Math.max(1, peers);
     if (large && !largeJobRuns && usualHours) {
-      began(date);
+      began(date, bytesBeingRead);
     }
     largeJobRuns = large;
   }
 
   void save(HabitsFact.Builder fact) {
-    fact.addAllJobStarts(starts).setLargeJobRuns(largeJobRuns);
+    fact.addAllJobStarts(starts).setLargeJobRuns(largeJobRuns).setLargeJobBytes(lastBytes);
   }
 
   void load(HabitsFact fact) {
     starts.addAll(fact.getJobStartsList());
     largeJobRuns = fact.getLargeJobRuns();
+    lastBytes = fact.getLargeJobBytes();
   }
 
   private static boolean agreeOnOtherDays(long start, long other) {

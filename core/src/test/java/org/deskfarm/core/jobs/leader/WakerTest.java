@@ -238,7 +238,7 @@ class WakerTest {
     jobRuns = false;
     long due = office.loop.wallClock() + 600_000;
     for (int ago = 2; ago > 0; ago--) {
-      office.catalogue.habits.starts.began(due - Duration.ofDays(ago).toMillis());
+      office.catalogue.habits.starts.began(due - Duration.ofDays(ago).toMillis(), 0);
     }
     office.peers.subList(0, 3).forEach(FakePeer::leave);
     office.run(600_000 - Waker.AHEAD_MILLIS - 5_000);

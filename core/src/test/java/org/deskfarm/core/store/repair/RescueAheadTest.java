@@ -9,7 +9,7 @@ import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.format.wire.KeptState;
 import org.junit.jupiter.api.Test;
 
-class StateRescueTest {
+class RescueAheadTest {
   private static final long UNTIL_DUE_MILLIS = 600_000;
 
   private final FakeOffice office = new FakeOffice(64, 1);
@@ -22,7 +22,7 @@ class StateRescueTest {
     office.skip(Duration.ofDays(2).toMillis());
     long due = office.loop.wallClock() + UNTIL_DUE_MILLIS;
     for (int ago = 2; ago > 0; ago--) {
-      office.catalogue.habits.starts.began(due - Duration.ofDays(ago).toMillis());
+      office.catalogue.habits.starts.began(due - Duration.ofDays(ago).toMillis(), 0);
     }
     long run = runs.getFirst();
     long chunk = history.getFirst();
