@@ -41,6 +41,8 @@ final class Trunk {
   /** With fewer, the delay may be one slow PC's. */
   private static final int FEWEST_WITNESSES = 3;
 
+  private static final double LEAST_CLEAR_SHARE = 0.01;
+
   /** In a window. With less, the other floor is cut off rather than slow. */
   private static final long FEWEST_BYTES = 250_000;
 
@@ -95,6 +97,7 @@ final class Trunk {
   private final Map<PeerInfo, Integer> nearDelays = new LinkedHashMap<>();
 
   private final String name;
+  private final boolean behindOthers;
   private final Function<PeerInfo, String> sideOf;
   private final SlowdownTrial trial = new SlowdownTrial();
   private double statedRate = Double.POSITIVE_INFINITY;
@@ -114,10 +117,12 @@ final class Trunk {
 
   /** The links between the floors of a site, each floor being one side. */
   Trunk(long now) {
-    this(now, "between floors", peer -> peer.getContact().getFloor());
+    this(now, "between floors", peer -> peer.getContact().getFloor(), false);
   }
 
-  Trunk(long now, String name, Function<PeerInfo, String> sideOf) {
+  /** {@code behindOthers}: what crosses it may have crossed floors' links too. */
+  Trunk(long now, String name, Function<PeerInfo, String> sideOf, boolean behindOthers) {
+    this.behindOthers = behindOthers;
     this.name = name;
     this.sideOf = sideOf;
     windowStart = now;
@@ -254,7 +259,7 @@ final class Trunk {
    */
   private boolean queued() {
     double usualNear = nearDelays.values().stream().mapToInt(each -> each).average().orElse(0);
-    long verifier =
+    long delayed =
         farDelays.entrySet().stream()
             .filter(
                 far -> {
@@ -262,7 +267,19 @@ final class Trunk {
                   return far.getValue() > baseDelayMillis + QUEUE_MILLIS + NEAR_DELAYS * near;
                 })
             .count();
-    return verifier >= FEWEST_WITNESSES && 2 * verifier > farDelays.size();
+    return delayed >= FEWEST_WITNESSES && 2 * delayed > farDelays.size() && !queueIsElsewhere();
+  }
+
+  /**
+   * Full floors delay most round trips between sites. But all of those share the site's link, so
+   * its stated speed stands while some of them find no queue at all.
+   */
+  private boolean queueIsElsewhere() {
+    long clear =
+        farDelays.values().stream().filter(far -> far <= baseDelayMillis + QUEUE_MILLIS).count();
+    return behindOthers
+        && Double.isFinite(statedRate)
+        && clear >= Math.max(FEWEST_WITNESSES, LEAST_CLEAR_SHARE * farDelays.size());
   }
 
   /**

@@ -207,7 +207,7 @@ public final class Trunks implements LinkGauge {
       ofPlaces.put(
           place,
           new Trunk(
-              clock.getAsLong(), "of " + place, peer -> side(place, peer.getContact().getFloor())));
+              clock.getAsLong(), "of " + place, peer -> side(place, peer.getContact().getFloor()), !floors.containsKey(place)));
     }
     present().forEach(this::state);
   }

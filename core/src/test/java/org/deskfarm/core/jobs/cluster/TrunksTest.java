@@ -72,6 +72,33 @@ class TrunksTest {
   }
 
   @Test
+  void aQueueThatSomeRoundTripsEscapeIsNotOnTheSitesLink() {
+    Stream.of("/a/1", "/b/1", "/b/2").forEach(floor -> trunks.joined(pc(floor, 0)));
+    narrow("site", "b");
+
+    deliverHalfWithAQueueForAllBut(4);
+    assertThat(allowed("/a/1")).containsEntry("/b/", SLOW);
+
+    deliverHalfWithAQueueForAllBut(0);
+    assertThat(allowed("/a/1").get("/b/")).isLessThan(SLOW * 3 / 4);
+  }
+
+  private void deliverHalfWithAQueueForAllBut(int clear) {
+    for (int window = 0; window < 10; window++) {
+      for (int pc = 0; pc < 20; pc++) {
+        report(
+            pc(pc < clear ? "/b/2" : "/b/1", pc),
+            TrunkUse.newBuilder()
+                .setPlace("/b/")
+                .setFarDelayMillis(pc < clear ? 30 : 400)
+                .setReceivedBytes(SLOW / 2 / 20));
+      }
+      now += Trunk.WINDOW_MILLIS;
+      trunks.tick();
+    }
+  }
+
+  @Test
   void thoseAboutToSendShareALinkBeforeTheyHaveReported() {
     expectTenSendersIntoASlowSite();
 
