@@ -120,15 +120,15 @@ final class Recipients {
    * A rescue that crosses now, while the link is idle, saves the job that is due from sending its
    * output across. It waits only briefly for the link, since the last holder may go meanwhile.
    */
-  @Nullable Member inAnotherZone(long id, Need need) {
+  @Nullable Member inAnotherZone(long id, Need need, int waiting) {
     List<Member> sources = locator.present(id);
-    if (shares.shuffling || sources.size() != 1) {
+    if (shares.shuffling || sources.isEmpty()) {
       return null;
     }
     Member source = sources.getFirst();
     // About half of those that wait go each way.
-    long backlog = table.size(id) * (1 + queue.size(need) / 2);
-    if (!members.confined(List.of(source.peer))
+    long backlog = table.size(id) * (1 + waiting / 2);
+    if (!members.confined(sources.stream().map(each -> each.peer).toList())
         || shares.routine.millisToLeave(source, backlog)
             > RepairShares.IDLE_SHARE * RESCUE_WAIT_MILLIS) {
       return null;

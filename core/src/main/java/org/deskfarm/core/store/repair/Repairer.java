@@ -163,7 +163,7 @@ public final class Repairer {
     decommissions = new DecommissionCheck(loop, catalogue, members, locator, verifier, tags);
     evictor =
         new Evictor(table, members, placer.headroom, underway, trimmer, groupChecks, reconcilers);
-    rescueAhead = new RescueAhead(catalogue, members, locator, underway, diskLimit, this::restoreForJob);
+    rescueAhead = new RescueAhead(catalogue, members, locator, underway, diskLimit, this::restoreForJob, this::copyAcrossForJob);
     shuffledAt = loop.now();
     lullAt = shuffledAt;
     tickedAt = shuffledAt;
@@ -339,6 +339,15 @@ public final class Repairer {
     return demands.apartFromJobs(id) != Demand.TRASH && orderAtOnce(id, placer.balance::hasRoom);
   }
 
+  /** Returns whether a copy is on its way to the floor that has none present. */
+  private boolean copyAcrossForJob(long id) {
+    Member target =
+        demands.apartFromJobs(id) == Demand.TRASH
+            ? null
+            : recipients.inAnotherZone(id, Need.EXTRA_COPY, 0);
+    return target != null && order(id, Need.EXTRA_COPY, target, List.of()) == Outcome.STARTED;
+  }
+
   /** For an object that something waits for. Returns whether a copy is on its way. */
   public boolean orderAtOnce(long id, Predicate<Member> eligible) {
     if (underway.busy(id)) {
@@ -412,7 +421,7 @@ public final class Repairer {
     if (sourcesAreBooked(id, need)) {
       return Outcome.LINKS_BOOKED;
     }
-    Member target = need == Need.COVERED_LAST_COPY ? recipients.inAnotherZone(id, need) : null;
+    Member target = need == Need.COVERED_LAST_COPY ? recipients.inAnotherZone(id, need, queue.size(need)) : null;
     if (target == null) {
       // The trash needs no second floor, and its third copies would take the trunk from what does.
       target = recipients.target(id, need, rescue || demand == Demand.TRASH);

@@ -1,5 +1,9 @@
 package org.deskfarm.core.store.repair;
 
+import org.deskfarm.core.store.state.PeerRecord;
+import java.util.List;
+import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import org.deskfarm.core.store.placement.Demand;
 import org.deskfarm.core.store.placement.Need;
 import org.deskfarm.core.store.state.ObjectPurpose;
@@ -14,8 +18,8 @@ import org.deskfarm.core.store.state.Catalogue;
 
 /**
  * Just before the nightly job is due, has that part of its input rebuilt that no present PC holds.
- * The job would rebuild it anyway, on its own clock and at 32 reads for each chunk. The input is
- * taken to be the kept states, or without any the files that were put, if the job last read much of
+ * The job would rebuild it anyway, on its own clock and at 32 reads for each chunk. A chunk that only one
+ * floor has is copied to another meanwhile, since the trunk is idle. The input is taken to be the kept states, or without any the files that were put, if the job last read much of
  * the store. See journal/next-night.md and journal/waking-ahead.md.
  */
 final class RescueAhead {
@@ -32,6 +36,11 @@ final class RescueAhead {
   private static final int LOOKS_PER_TICK = 10_000;
   private static final int ORDERS_PER_TICK = 80;
 
+  private static final int MOST_LOPSIDED = 20_000;
+
+  /** In a tick, so many chunks may find the trunk booked. */
+  private static final int WAITS = 8;
+
   /** Each reads from up to 32 peers. */
   private static final int PEERS_PER_REBUILD = 3;
 
@@ -42,6 +51,8 @@ final class RescueAhead {
   private final Locator locator;
   private final PendingRepairs underway;
   private final LongPredicate order;
+  private final LongPredicate copyAcross;
+  private final LongLinkedOpenHashSet lopsided = new LongLinkedOpenHashSet();
   private final LongList ordered = new LongArrayList();
   private LongList runs = LongList.of();
 
@@ -58,7 +69,9 @@ final class RescueAhead {
       Locator locator,
       PendingRepairs underway,
       DiskLimit diskLimit,
-      LongPredicate order) {
+      LongPredicate order,
+      LongPredicate copyAcross) {
+    this.copyAcross = copyAcross;
     table = catalogue.objects;
     this.diskLimit = diskLimit;
     this.catalogue = catalogue;
@@ -72,6 +85,7 @@ final class RescueAhead {
     if (!catalogue.habits.starts.isNear(date, LEAD_MILLIS)) {
       runs = LongList.of();
       end = 0;
+      lopsided.clear();
       return;
     } else if (next >= end && now >= roundAt) {
       beginRound(now, date);
@@ -84,8 +98,18 @@ final class RescueAhead {
     int last = Math.min(runs.isEmpty() ? Math.min(end, table.rows()) : end, next + LOOKS_PER_TICK);
     for (; next < last && ordered.size() < most; next++) {
       long id = runs.isEmpty() ? table.idAt(next) : runs.getLong(next);
-      if (isInput(id) && isToBeRebuilt(id) && order.test(id)) {
+      if (!isInput(id)) {
+        continue;
+      } else if (isToBeRebuilt(id) && order.test(id)) {
         ordered.add(id);
+      } else if (runs.isEmpty() && lopsided.size() < MOST_LOPSIDED && isOnOneFloor(id)) {
+        lopsided.add(id);
+      }
+    }
+    for (int waits = 0; waits < WAITS && !lopsided.isEmpty(); ) {
+      long id = lopsided.removeFirstLong();
+      if (isInput(id) && isOnOneFloor(id) && hasRoomFor(id) && !copyAcross.test(id)) {
+        waits++;
       }
     }
   }
@@ -106,7 +130,20 @@ final class RescueAhead {
   private boolean isToBeRebuilt(long id) {
     return !table.anyHolder(id, peer -> members.around(peer) || members.isAwaited(peer))
         && !underway.busy(id)
-        && (!runs.isEmpty() || diskLimit.allowsCopy(id, Need.THIN_COVER, Demand.RUNNING_JOB, false))
+        && (!runs.isEmpty() || hasRoomFor(id))
         && locator.rebuildable(id);
+  }
+
+  private boolean isOnOneFloor(long id) {
+    if (members.zones.areSites() || underway.busy(id)) {
+      return false;
+    }
+    List<PeerRecord> present = new ArrayList<>(table.holders(id));
+    present.removeIf(peer -> !members.here(peer));
+    return !present.isEmpty() && members.confined(present);
+  }
+
+  private boolean hasRoomFor(long id) {
+    return diskLimit.allowsCopy(id, Need.THIN_COVER, Demand.RUNNING_JOB, false);
   }
 }

@@ -1,5 +1,8 @@
 package org.deskfarm.core.store.repair;
 
+import org.deskfarm.core.roster.Session;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -19,11 +22,7 @@ class RescueAheadTest {
     List<Long> history = office.putProtected("/claims", 64);
     List<Long> runs = office.putProtected("/runs", 64);
     keepAsState(runs);
-    office.skip(Duration.ofDays(2).toMillis());
-    long due = office.loop.wallClock() + UNTIL_DUE_MILLIS;
-    for (int ago = 2; ago > 0; ago--) {
-      office.catalogue.habits.starts.began(due - Duration.ofDays(ago).toMillis(), 0);
-    }
+    expectAJobThatReads(office.catalogue.objects.dataBytes());
     long run = runs.getFirst();
     long chunk = history.getFirst();
     office.holders(run).forEach(FakePeer::leave);
@@ -36,6 +35,30 @@ class RescueAheadTest {
     assertThat(office.leader().presentHolders(run)).isNotEmpty();
     assertThat(office.fetch(run, "low")).isEqualTo(office.truth.get(run));
     assertThat(office.leader().presentHolders(chunk)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void withoutAStateThatHoldsForPutFilesIfTheJobReadsMuchOfThem(boolean readsMuch) {
+    long chunk = office.putProtected("/claims", 640).getFirst();
+    expectAJobThatReads(office.catalogue.objects.dataBytes() / (readsMuch ? 1 : 100));
+    office.holders(chunk).forEach(FakePeer::leave);
+
+    office.run(UNTIL_DUE_MILLIS - 180_000);
+    assertThat(office.leader().presentHolders(chunk)).isEmpty();
+
+    office.run(170_000);
+    assertThat(office.leader().presentHolders(chunk).stream().map(Session::floor).distinct())
+        .hasSize(readsMuch ? 2 : 0);
+    assertThat(office.fetch(chunk, "low")).isEqualTo(office.truth.get(chunk));
+  }
+
+  private void expectAJobThatReads(long bytes) {
+    office.skip(Duration.ofDays(2).toMillis());
+    long due = office.loop.wallClock() + UNTIL_DUE_MILLIS;
+    for (int ago = 2; ago > 0; ago--) {
+      office.catalogue.habits.starts.began(due - Duration.ofDays(ago).toMillis(), bytes);
+    }
   }
 
   private void keepAsState(List<Long> runs) {
