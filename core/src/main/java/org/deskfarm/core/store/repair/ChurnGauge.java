@@ -18,6 +18,8 @@ final class ChurnGauge {
   /** An evening's exodus has lulls. */
   private static final long LULL_MILLIS = 60_000;
 
+  private static final double FILLING_GROWTH = 1.01;
+
   private static final int ODD_DEPARTURES = 2;
   private static final int FAST_AT_ONE_IN = 50;
 
@@ -33,6 +35,9 @@ final class ChurnGauge {
   private long fastAt = Long.MIN_VALUE / 2;
   private double severity;
   private double rate;
+  private boolean filling;
+  private int counted;
+  private long countedAt = Long.MIN_VALUE / 2;
 
   void stoppedAnswering(PeerRecord peer, long now) {
     recent.putIfAbsent(peer, now);
@@ -59,10 +64,24 @@ final class ChurnGauge {
     fast = !doubtful && isFast(recent.size(), present);
     fastAt = fast ? now : fastAt;
     latelyFast = now - fastAt < LULL_MILLIS;
+    noteGrowth(present, now);
     int storm = Math.max(STEADY_DEPARTURES, present / FAST_AT_ONE_IN + 1);
     severity =
         Math.clamp((double) (recent.size() - ODD_DEPARTURES) / (storm - ODD_DEPARTURES), 0, 1);
     return fast && !was ? List.copyOf(recent.keySet()) : List.of();
+  }
+
+  private void noteGrowth(int present, long now) {
+    if (now - countedAt >= LULL_MILLIS) {
+      filling = counted > 0 && present > FILLING_GROWTH * counted;
+      counted = present;
+      countedAt = now;
+    }
+  }
+
+  /** More come than go. A building's PCs then only sleep until they are woken. */
+  boolean filling() {
+    return filling;
   }
 
   static boolean isFast(int departures, int present) {

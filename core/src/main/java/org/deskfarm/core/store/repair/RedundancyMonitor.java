@@ -359,8 +359,9 @@ public final class RedundancyMonitor {
     boolean renewed =
         kind == ObjectPurpose.UNCOMMITTED
             || live > COPIES
-            || churn.fast()
-            || (churn.latelyFast() && Placer.isLargeRun(table, id));
+            || (Placer.isLargeRun(table, id)
+                ? churn.latelyFast() && !churn.filling()
+                : churn.fast());
     if (need == null && present > 0 && present < live && renewed) {
       return Need.RENEWAL;
     }
