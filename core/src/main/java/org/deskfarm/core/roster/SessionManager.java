@@ -319,11 +319,18 @@ public final class SessionManager {
     }
   }
 
-  /** While every job has minutes to go, thousands of busy peers beat as rarely as idle ones. */
+  /** While every job has minutes to go, thousands of peers beat 1,000 times a second in all. */
   public void unhurried(boolean unhurried) {
     long idle = Timing.idleBeatMillis(log.seating().getSize());
     spacing.unhurriedMillis =
-        unhurried && present.size() > MANY_BEATING && idle > Timing.IDLE_BEAT_MILLIS ? idle : 0;
+        unhurried && present.size() > MANY_BEATING && idle > Timing.IDLE_BEAT_MILLIS ? unhurriedBeatMillis() : 0;
+  }
+
+  /** In whole seconds, since every peer is told of each change. */
+  private long unhurriedBeatMillis() {
+    return Math.min(
+        present.size() / Timing.IDLE_BEAT_MILLIS * Timing.IDLE_BEAT_MILLIS,
+        Timing.leaderBeatMillis(log.seating().getSize()));
   }
 
   /** The floor's peers hear with their next orders how much each may send across each link. */

@@ -44,6 +44,8 @@ public final class LayoutPlanner {
   /** No PC starts sooner than this. */
   private static final long UNPROMPTED_MILLIS = 45_000;
 
+  private static final long WATCHED_PC_MILLIS = 200_000_000;
+
   /** Of a zone's PCs, in a second. Ordinary churn brings a tenth of that. */
   private static final double LEAST_ARRIVING = 0.0002;
 
@@ -83,7 +85,7 @@ public final class LayoutPlanner {
           new OfficePolicy(context.sessionManager.policy()).wakes() ? presence() : Map.of();
       wokenAhead = context.wokenAhead;
       waits = presentAtFirst.size() > 1 && mayFillUnevenly() && isLong(shuffleBytes);
-    } else if (waits && arriving.isEmpty() && now - waitBegan >= UNPROMPTED_MILLIS) {
+    } else if (waits && arriving.isEmpty() && now - waitBegan >= watchMillis()) {
       presence()
           .forEach(
               (zone, part) ->
@@ -97,6 +99,14 @@ public final class LayoutPlanner {
             && now - startedAt < WAKING_MILLIS
             && (wokenAhead ? arriving.isEmpty() : !influx.waveHasPassed());
     return waits;
+  }
+
+  /** Among more PCs, the rate at which they come shows sooner. */
+  private long watchMillis() {
+    return Math.clamp(
+        WATCHED_PC_MILLIS / Math.max(1, context.store.members()),
+        UNPROMPTED_MILLIS / 2,
+        UNPROMPTED_MILLIS);
   }
 
   /** Floors that look alike keep the same hours. Buildings may only happen to look so. */

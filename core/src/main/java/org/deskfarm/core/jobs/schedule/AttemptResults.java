@@ -110,13 +110,7 @@ final class AttemptResults {
     attempt.worker.attempts.remove(attempt);
     planner.succeeded(attempt, done);
     exchange.succeeded(attempt, done, attempts.all());
-    // Nearly every rival is a backup, and those are far quicker to find.
-    if (planner.claims.contested(attempt.task)) {
-      attempts.discardBegun(other -> other.task.equals(attempt.task));
-    }
-    if (planner.claims.contested(attempt.task)) {
-      attempts.discardAll(other -> Tasks.overlap(other.task, attempt.task));
-    }
+    attempts.discardRivals(attempt);
     if (attempt.task.hasRange()) {
       records.tally.setLargestRangeBytes(planner.sizes.bytes(attempt.task.getRange()));
     }

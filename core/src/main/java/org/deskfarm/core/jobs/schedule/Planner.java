@@ -54,6 +54,9 @@ final class Planner {
 
   private static final int LEAST_SURVEY = 500;
 
+  /** So many times as much while the job only waits to see who comes, and has nothing to deal. */
+  private static final int IDLE_SURVEYS = 4;
+
   /** A new leader adopts thousands of maps at once, and judges a long one by its first splits. */
   private static final int SPLITS_WEIGHED_IF_ADOPTED = 8;
 
@@ -452,7 +455,8 @@ final class Planner {
 
   /** Looks up where some more of the input is. */
   void survey() {
-    context.surveyBudget -= index.survey(backlog, Math.max(LEAST_SURVEY, context.surveyBudget));
+    int budget = Math.max(LEAST_SURVEY, context.surveyBudget);
+    context.surveyBudget -= index.survey(backlog, layouts.waits() ? IDLE_SURVEYS * budget : budget);
   }
 
   /** Looks again at which outputs must be made again, and who is late. */

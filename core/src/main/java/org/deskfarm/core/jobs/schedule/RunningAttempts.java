@@ -1,5 +1,7 @@
 package org.deskfarm.core.jobs.schedule;
 
+import java.util.ArrayList;
+import org.deskfarm.core.jobs.state.Tasks;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
@@ -170,6 +172,26 @@ final class RunningAttempts {
   void discardAll(Predicate<Attempt> doomed) {
     takeBack(planner.leases.all().stream().filter(doomed).toList().reversed());
     discardBegun(doomed);
+  }
+
+  /** Those that work on any part of its task. Comparing it with all would take a leader 0.2 s. */
+  void discardRivals(Attempt winner) {
+    TaskName task = winner.task;
+    if (!planner.claims.contested(task)) {
+      return;
+    } else if (task.hasRange()) {
+      discardAll(other -> other.task.equals(task));
+      return;
+    }
+    List<Attempt> reported = new ArrayList<>();
+    for (int split : task.getSplitsList()) {
+      TaskName part = TaskName.newBuilder().setBands(task.getBands()).addSplits(split).build();
+      Predicate<Attempt> rival = other -> !other.equals(winner) && Tasks.hasPart(other.task, part);
+      if (planner.claims.contested(part) && reported.stream().noneMatch(rival)) {
+        discardAll(rival);
+        proposed.stream().filter(rival).forEach(reported::add);
+      }
+    }
   }
 
   void discardBegun(Predicate<Attempt> doomed) {

@@ -345,11 +345,8 @@ public final class LoggedJob {
         .allMatch(id -> storage.copies(id) >= COPIES);
   }
 
-  /** Why a job that is {@link #ready} must fail instead of committing; null if it need not. */
+  /** Why a job that is {@link #ready} must fail instead of committing; null if it need not. The commit also audits the ledger. */
   public @Nullable String flaw() {
-    if (!winners.audit() || !kept.audit()) {
-      return "the winning tasks don't account for each record exactly once";
-    }
     String misnamed = keepsFiles() ? LeftFiles.flaw(spec, winners.published()) : null;
     if (misnamed != null) {
       return misnamed;
@@ -407,7 +404,10 @@ public final class LoggedJob {
     if (preparation.getNumber() != 0 && preparation.getObjects() != digestOfObjects()) {
       return;
     }
-    String flaw = flaw();
+    String flaw =
+        winners.audit() && kept.audit()
+            ? flaw()
+            : "the winning tasks don't account for each record exactly once";
     if (flaw != null) {
       end(JobState.FAILED, flaw, time);
       return;

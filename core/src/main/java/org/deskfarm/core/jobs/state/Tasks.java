@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.state;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -52,6 +53,12 @@ public final class Tasks {
       }
     }
     return false;
+  }
+
+  /** As {@link #overlap}, but far quicker, for a {@code part} that is a map of one split. */
+  public static boolean hasPart(TaskName task, TaskName part) {
+    return (task.getBands() == 0 || part.getBands() == 0 || (task.getBands() & part.getBands()) != 0)
+        && Collections.binarySearch(task.getSplitsList(), part.getSplits(0)) >= 0;
   }
 
   /** All that a task wrote. */

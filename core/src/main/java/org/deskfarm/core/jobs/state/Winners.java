@@ -319,10 +319,12 @@ public final class Winners {
     long hash = 0;
     for (Winner map : maps()) {
       if ((shuffle.bandsOf(map.getTask()) >> band.getNumber() & 1) != 0) {
-        for (int i = 0; i < map.getTask().getSplitsCount(); i++) {
-          covered.set(map.getTask().getSplits(i));
+        TaskName task = map.getTask();
+        int count = task.getSplitsCount();
+        for (int i = 0; i < count; i++) {
+          covered.set(task.getSplits(i));
         }
-        claimed += map.getTask().getSplitsCount();
+        claimed += count;
       }
       for (MapOutput run : map.getOutput().getRunsList()) {
         if (run.getBand() == band.getNumber()) {

@@ -51,6 +51,9 @@ public final class DepotBooking {
    */
   private static final double REVIEW_MILLIS_PER_PEER = 0.5;
 
+  /** Above 1,000 writers, not every tick looks at all their lists. */
+  private static final int WRITERS_PER_REFRESH_MILLI = 10;
+
   /** A writer is told of no more room than this, so that most lists never change for it. */
   private static final long AMPLE_BYTES = 1L << 32;
 
@@ -153,6 +156,7 @@ public final class DepotBooking {
 
   private double bytes;
   private int bands;
+  private long refreshAt = Long.MIN_VALUE;
 
   DepotBooking(long job, Loop loop, Members members, Depots all, Placer placer) {
     this.job = job;
@@ -226,9 +230,10 @@ public final class DepotBooking {
 
   /** Corrects the lists of writers that may still hold maps, but get no new orders. */
   public void refresh() {
-    if (deals.isEmpty()) {
+    if (deals.isEmpty() || loop.now() < refreshAt) {
       return;
     }
+    refreshAt = loop.now() + deals.size() / WRITERS_PER_REFRESH_MILLI;
     floors.values().forEach(this::review);
     deals.values().stream()
         .flatMap(byFloor -> byFloor.values().stream())
