@@ -17,4 +17,14 @@ class ChurnGaugeTest {
   void anExodusIsFastAndAUsualHourIsNot(int departures, int present, boolean fast) {
     assertThat(ChurnGauge.isFast(departures, present)).isEqualTo(fast);
   }
+
+  @ParameterizedTest
+  @CsvSource({"3, true", "0, false", "-3, false"})
+  void anOfficeIsFillingWhileMoreComeThanGo(int gainPerSecond, boolean filling) {
+    var gauge = new ChurnGauge();
+    for (int second = 0; second <= 120; second++) {
+      var _ = gauge.review(4_000 + gainPerSecond * second, _ -> true, 1_000L * second);
+    }
+    assertThat(gauge.filling()).isEqualTo(filling);
+  }
 }
