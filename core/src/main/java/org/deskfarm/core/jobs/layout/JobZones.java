@@ -39,7 +39,8 @@ public final class JobZones {
   private final List<String> numbered = new ArrayList<>();
   private final Object2IntMap<String> bits = new Object2IntOpenHashMap<>();
   private final Map<String, Double> rates = new HashMap<>();
-  private final Map<String, Double> rebuildRates = new HashMap<>();
+  private final Map<String, Double> floorRates = new HashMap<>();
+  private final Map<String, List<String>> floorsByZone = new HashMap<>();
   private Map<String, List<WorkerState>> working = Map.of();
   private Map<String, List<WorkerState>> byFloor = Map.of();
   private String largest = "";
@@ -101,17 +102,22 @@ public final class JobZones {
    * sends a sum as long as the chunk.
    */
   public double rebuiltBytesPerSecond(String zone) {
-    return rebuildRates.computeIfAbsent(
-        zone,
-        _ -> {
-          List<String> floors =
-              byFloor.keySet().stream().filter(floor -> of(floor).equals(zone)).toList();
-          return floors.size() < 2
-              ? Double.POSITIVE_INFINITY
-              : context.trunk.bytesPerSecond(floors.getFirst(), floors.getLast())
-                  * floors.size()
-                  / (floors.size() - 1);
-        });
+    return floorsBytesPerSecond(zone) / Math.max(1, floorsOf(zone).size() - 1);
+  }
+
+  /** What the links of the zone's floors carry together. Infinite if it has only one. */
+  public double floorsBytesPerSecond(String zone) {
+    List<String> floors = floorsOf(zone);
+    return floors.size() < 2
+        ? Double.POSITIVE_INFINITY
+        : floorRates.computeIfAbsent(
+            zone,
+            _ -> floors.size() * context.trunk.bytesPerSecond(floors.getFirst(), floors.getLast()));
+  }
+
+  private List<String> floorsOf(String zone) {
+    return floorsByZone.computeIfAbsent(
+        zone, _ -> byFloor.keySet().stream().filter(floor -> of(floor).equals(zone)).toList());
   }
 
   public List<String> slowerThan(String zone) {
@@ -142,7 +148,8 @@ public final class JobZones {
   /** {@code fit} are the peers that the job may use. Returns them by zone. */
   Map<String, List<WorkerState>> review(Collection<WorkerState> fit) {
     rates.clear();
-    rebuildRates.clear();
+    floorRates.clear();
+    floorsByZone.clear();
     working = group(fit, this::of);
     byFloor = areSites ? group(fit, floor -> floor) : Map.of();
     largest = working.isEmpty() ? largest : largestFirst().getFirst();

@@ -33,6 +33,9 @@ final class HomeMover {
 
   private static final double LEAST_GAIN_MILLIS = 200;
 
+  /** Of the links between floors, in one round. They are nearly full with the maps' output. */
+  private static final double MOST_BOOKED_MILLIS = 500;
+
   /** Balancing looks at every range, so it rests a millisecond for so many. */
   private static final int RANGES_PER_MILLI = 4;
 
@@ -43,6 +46,7 @@ final class HomeMover {
   private final Bands bands;
   private final RangeSizes sizes;
   private final HomeTable table;
+  private final Regathering regathering;
   private final IntPredicate claimed;
   private long sharedAt = Long.MIN_VALUE;
   private long balanceAt = Long.MIN_VALUE;
@@ -53,7 +57,9 @@ final class HomeMover {
       Bands bands,
       RangeSizes sizes,
       HomeTable table,
+      Regathering regathering,
       IntPredicate claimed) {
+    this.regathering = regathering;
     this.job = job;
     this.context = context;
     this.bands = bands;
@@ -104,7 +110,7 @@ final class HomeMover {
           && context.ready(worker)
           // Under a new leader, a peer that has no ranges may be one that was too slow for any.
           && (table.isHome(worker) || outlook.measured().test(worker))
-          && (table.at(worker).size() + 1) * meanBytes <= worker.session.disk().getFreeBytes()) {
+          && HomeTable.hasRoom(worker, table.at(worker).size() + 1, meanBytes)) {
         peers.put(describe(worker, band, meanBytes, outlook), worker);
       }
     }
@@ -115,6 +121,10 @@ final class HomeMover {
     for (HomeBalance.Move move :
         new HomeBalance(table::size, gathering / millis, LEAST_GAIN_MILLIS / millis)
             .moves(List.copyOf(peers.keySet()))) {
+      if (regathering.waitMillis(move.range()) > MOST_BOOKED_MILLIS) {
+        break;
+      }
+      regathering.book(move.range());
       WorkerState from = requireNonNull(peers.get(move.from()));
       WorkerState to = requireNonNull(peers.get(move.to()));
       table.at(from).remove(move.range());

@@ -128,7 +128,7 @@ final class HomeSettler {
         new PriorityQueue<>(
             Comparator.comparing(
                     (Candidate each) ->
-                        (each.load + 1) * meanBytes > each.worker.session.disk().getFreeBytes())
+                        !HomeTable.hasRoom(each.worker, each.load + 1, meanBytes))
                 .thenComparingDouble(each -> (each.load + 1) * each.slowness / each.worker.slots())
                 .thenComparing(each -> !each.worker.isWarmFor(queryUser, context.now()))
                 .thenComparingInt(each -> each.turn)

@@ -258,6 +258,13 @@ final class HomeTable {
     return ranges == null ? List.of() : ranges;
   }
 
+  /** One that stores nothing has no room to tell, but would fetch a range for each slot anyway. */
+  static boolean hasRoom(WorkerState worker, double ranges, double meanBytes) {
+    return worker.session.info().getStoresNothing()
+        ? ranges <= worker.slots()
+        : ranges * meanBytes <= worker.session.disk().getFreeBytes();
+  }
+
   boolean isHome(WorkerState worker) {
     return !at(worker).isEmpty();
   }

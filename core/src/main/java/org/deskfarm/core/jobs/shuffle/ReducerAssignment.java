@@ -49,6 +49,7 @@ final class ReducerAssignment implements Homes {
   private final HomeSettler settler;
   private final HomeMover mover;
   final SecondHomes seconds;
+  private final Regathering regathering;
   private final BooleanSupplier mayGather;
   private final Map<Integer, Integer> claims = new HashMap<>();
 
@@ -56,6 +57,7 @@ final class ReducerAssignment implements Homes {
   private final Map<Integer, Queue<Laggard>> laggards = new TreeMap<>();
 
   private long searchAt = Long.MIN_VALUE;
+  private double reduceMillis;
 
   ReducerAssignment(
       LoggedJob job,
@@ -71,12 +73,14 @@ final class ReducerAssignment implements Homes {
     this.table = table;
     this.mayGather = mayGather;
     settler = new HomeSettler(job, context, bands, sizes, table);
-    mover = new HomeMover(job, context, bands, sizes, table, this::claimed);
     seconds = new SecondHomes(job, context, bands, sizes, table);
+    regathering = new Regathering(job, context, bands.zones, sizes);
+    mover = new HomeMover(job, context, bands, sizes, table, regathering, this::claimed);
   }
 
   @Override
   public void review(Outlook outlook) {
+    reduceMillis = outlook.reduceMillis();
     table.recount(outlook.mapsPending());
     if (!outlook.mapsPending()) {
       table.awaitInherited();
@@ -162,9 +166,9 @@ final class ReducerAssignment implements Homes {
       ToDoubleFunction<WorkerState> delayMillis,
       boolean anyWillDo,
       Crossing crossing) {
-    for (int range : anyWillDo ? table.homeless.descendingSet() : Set.<Integer>of()) {
-      if (isWaiting(range) && bands.reads(idle, range)) {
-        return range;
+    for (int homeless : anyWillDo ? table.homeless.descendingSet() : Set.<Integer>of()) {
+      if (isWaiting(homeless) && bands.reads(idle, homeless)) {
+        return homeless;
       }
     }
     Function<WorkerState, @Nullable Laggard> judge = home -> laggard(home, slow, delayMillis);
@@ -173,15 +177,20 @@ final class ReducerAssignment implements Homes {
       laggards.values().forEach(Queue::clear);
       table.homes.keySet().forEach(home -> enqueue(judge.apply(home)));
     }
-    return List.copyOf(laggards.values()).stream()
+    Integer range = List.copyOf(laggards.values()).stream()
         .flatMap(queue -> Stream.ofNullable(worst(queue, judge)))
         .filter(
             each ->
                 bands.reads(idle, each.range)
                     || crossing.worthIt(each.range, (double) each.waiting / each.home.slots()))
+        .filter(each -> regathering.waitMillis(each.range) <= reduceMillis / 2)
         .min(Laggard.WORST_FIRST)
         .map(Laggard::range)
         .orElse(null);
+    if (range != null) {
+      regathering.book(range);
+    }
+    return range;
   }
 
   /** Those that have changed since the search are judged again. */
@@ -213,7 +222,7 @@ final class ReducerAssignment implements Homes {
   private @Nullable Laggard laggard(
       WorkerState home, boolean slow, ToDoubleFunction<WorkerState> delayMillis) {
     List<Integer> queue = new ArrayList<>(table.at(home));
-    queue.removeIf(range -> !isWaiting(range));
+    queue.removeIf(each -> !isWaiting(each));
     if (queue.isEmpty()) {
       return null;
     }
