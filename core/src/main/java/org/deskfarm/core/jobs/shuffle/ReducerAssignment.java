@@ -183,7 +183,7 @@ final class ReducerAssignment implements Homes {
             each ->
                 bands.reads(idle, each.range)
                     || crossing.worthIt(each.range, (double) each.waiting / each.home.slots()))
-        .filter(each -> regathering.waitMillis(each.range) <= reduceMillis / 2)
+        .filter(each -> comesSooner(each, idle))
         .min(Laggard.WORST_FIRST)
         .map(Laggard::range)
         .orElse(null);
@@ -191,6 +191,18 @@ final class ReducerAssignment implements Homes {
       regathering.book(range);
     }
     return range;
+  }
+
+  /** Reduces that fetch leave their slots free, so an idle peer may have work enough already. */
+  private boolean comesSooner(Laggard laggard, WorkerState idle) {
+    long ahead =
+        idle.attempts.stream()
+            .filter(each -> each.job == job.id() && each.stage != Stage.STORING)
+            .count();
+    long whole = (laggard.waiting - 1) / laggard.home.slots() - ahead / idle.slots();
+    double waves = whole + 0.5;
+    return laggard.home.session.quiet(context.now())
+        || regathering.beats(laggard.range, waves * reduceMillis + Math.max(0, laggard.delay));
   }
 
   /** Those that have changed since the search are judged again. */

@@ -34,12 +34,24 @@ final class Regathering {
     return Math.max(0, bookedUntil[job.shuffle.bandOf(range).getNumber()] - context.now());
   }
 
+  /** Whether another peer would have the range before its home, which needs so long, begins it. */
+  boolean beats(int range, double homeMillis) {
+    double millis = waitMillis(range) + sizes.bytes(range) / HomeTable.GATHERED_BYTES_PER_MILLI;
+    return linksMillis(range) == 0 || millis <= homeMillis;
+  }
+
   void book(int range) {
+    bookedUntil[job.shuffle.bandOf(range).getNumber()] =
+        context.now() + waitMillis(range) + linksMillis(range);
+  }
+
+  /** 0 where the range's zone has no floors' links to cross. */
+  private double linksMillis(int range) {
     List<String> places = job.shuffle.floors();
-    if (!places.isEmpty()) {
-      int band = job.shuffle.bandOf(range).getNumber();
-      double millis = 1000.0 * sizes.bytes(range) / zones.floorsBytesPerSecond(places.get(band));
-      bookedUntil[band] = context.now() + waitMillis(range) + millis;
-    }
+    return places.isEmpty()
+        ? 0
+        : 1000.0
+            * sizes.bytes(range)
+            / zones.floorsBytesPerSecond(places.get(job.shuffle.bandOf(range).getNumber()));
   }
 }
