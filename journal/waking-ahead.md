@@ -41,3 +41,19 @@ A trial runs each hour until one succeeds, and then weekly. Success is logged, a
 An office that had `wake=true` under 0.5.0 keeps its limit, on trust, or an upgrade would copy its whole store once more.
 
 All this is tested on the real leader with fake peers. No real PC has been woken ahead.
+
+## Why waking made the office slower
+
+The office's night took 407 s with `--wake`, and 351 without. Waking brings a third more PCs, but it also lowers the copies from four to three, and 23% of the PCs are away for other reasons.
+So 1.1% of the chunks have no holder present, not 0.4%, and rebuilding those reads a third of the history. And each floor lacks 14% of the chunks, not 11%, whose output must cross the trunk.
+
+Both can be seen to once the woken PCs are there, while disks and trunk idle. `RescueAhead` did that for kept state, in the 110 s before the job is due. It now does it for put files too, if the last large job read a quarter of the store, and as far as the disks' limit allows.
+
+| A quarter of the office, single simulated nights | Not woken | Woken |
+|---|---|---|
+| Before | 318 s | 367 s |
+| Chunks with no holder present are rebuilt ahead | 297 s | 324 s |
+| **And what one floor lacks is copied across** | Not played | **294 s** |
+
+**The work is moved, not saved,** and a job that isn't punctual gains nothing. The trunk is still the woken night's limit: 110 s of it copy only a sixth of what the floors lack.
+The model now plays those minutes for every office, where it had only for one that wakes.

@@ -1,8 +1,8 @@
 package org.deskfarm.core.node;
 
-import org.deskfarm.core.transfer.RecentChains;
 import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.core.transfer.RecentChains;
 import org.deskfarm.format.wire.LeftFile;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.ObjectRef;
@@ -31,7 +31,8 @@ public record OutputPlace(ObjectRef object, Place place, boolean crosses) {
               .build();
       places.add(new OutputPlace(run.getObject(), place, !floor.equals(ownFloor)));
     }
-    Place.Builder part = Place.newBuilder().setPurpose(Purpose.FILE).setJob(order.getTask().getJob());
+    Place.Builder part =
+        Place.newBuilder().setPurpose(Purpose.FILE).setJob(order.getTask().getJob());
     if (order.getOutputStays()) {
       part.setFloor(ownFloor);
     }

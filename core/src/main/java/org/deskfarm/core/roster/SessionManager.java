@@ -323,7 +323,9 @@ public final class SessionManager {
   public void unhurried(boolean unhurried) {
     long idle = Timing.idleBeatMillis(log.seating().getSize());
     spacing.unhurriedMillis =
-        unhurried && present.size() > MANY_BEATING && idle > Timing.IDLE_BEAT_MILLIS ? unhurriedBeatMillis() : 0;
+        unhurried && present.size() > MANY_BEATING && idle > Timing.IDLE_BEAT_MILLIS
+            ? unhurriedBeatMillis()
+            : 0;
   }
 
   /** In whole seconds, since every peer is told of each change. */

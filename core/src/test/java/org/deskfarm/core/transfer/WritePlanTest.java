@@ -1,13 +1,12 @@
 package org.deskfarm.core.transfer;
 
-import org.deskfarm.format.wire.Purpose;
-import java.util.stream.Collectors;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
@@ -15,6 +14,7 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.HolderFailure;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.WriteOutcome;
 import org.junit.jupiter.api.Test;
 

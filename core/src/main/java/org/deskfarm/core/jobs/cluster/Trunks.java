@@ -207,7 +207,10 @@ public final class Trunks implements LinkGauge {
       ofPlaces.put(
           place,
           new Trunk(
-              clock.getAsLong(), "of " + place, peer -> side(place, peer.getContact().getFloor()), !floors.containsKey(place)));
+              clock.getAsLong(),
+              "of " + place,
+              peer -> side(place, peer.getContact().getFloor()),
+              !floors.containsKey(place)));
     }
     present().forEach(this::state);
   }

@@ -8,7 +8,6 @@ import org.deskfarm.core.jobs.layout.MapDisagreements;
 import org.deskfarm.core.jobs.shuffle.RunExchange;
 import org.deskfarm.core.jobs.state.Counters;
 import org.deskfarm.core.jobs.state.LoggedJob;
-import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.Ousting;

@@ -1,9 +1,8 @@
 package org.deskfarm.core.jobs.schedule;
 
-import java.util.ArrayList;
-import org.deskfarm.core.jobs.state.Tasks;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,6 +15,7 @@ import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.TaskName;
 import org.jspecify.annotations.Nullable;

@@ -127,8 +127,7 @@ final class HomeSettler {
     var queue =
         new PriorityQueue<>(
             Comparator.comparing(
-                    (Candidate each) ->
-                        !HomeTable.hasRoom(each.worker, each.load + 1, meanBytes))
+                    (Candidate each) -> !HomeTable.hasRoom(each.worker, each.load + 1, meanBytes))
                 .thenComparingDouble(each -> (each.load + 1) * each.slowness / each.worker.slots())
                 .thenComparing(each -> !each.worker.isWarmFor(queryUser, context.now()))
                 .thenComparingInt(each -> each.turn)

@@ -1,10 +1,5 @@
 package org.deskfarm.core.jobs.shuffle;
 
-import java.util.stream.Stream;
-import java.util.function.Function;
-import java.util.TreeMap;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -12,9 +7,14 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
@@ -177,16 +177,17 @@ final class ReducerAssignment implements Homes {
       laggards.values().forEach(Queue::clear);
       table.homes.keySet().forEach(home -> enqueue(judge.apply(home)));
     }
-    Integer range = List.copyOf(laggards.values()).stream()
-        .flatMap(queue -> Stream.ofNullable(worst(queue, judge)))
-        .filter(
-            each ->
-                bands.reads(idle, each.range)
-                    || crossing.worthIt(each.range, (double) each.waiting / each.home.slots()))
-        .filter(each -> comesSooner(each, idle))
-        .min(Laggard.WORST_FIRST)
-        .map(Laggard::range)
-        .orElse(null);
+    Integer range =
+        List.copyOf(laggards.values()).stream()
+            .flatMap(queue -> Stream.ofNullable(worst(queue, judge)))
+            .filter(
+                each ->
+                    bands.reads(idle, each.range)
+                        || crossing.worthIt(each.range, (double) each.waiting / each.home.slots()))
+            .filter(each -> comesSooner(each, idle))
+            .min(Laggard.WORST_FIRST)
+            .map(Laggard::range)
+            .orElse(null);
     if (range != null) {
       regathering.book(range);
     }

@@ -345,7 +345,10 @@ public final class LoggedJob {
         .allMatch(id -> storage.copies(id) >= COPIES);
   }
 
-  /** Why a job that is {@link #ready} must fail instead of committing; null if it need not. The commit also audits the ledger. */
+  /**
+   * Why a job that is {@link #ready} must fail instead of committing; null if it need not. The
+   * commit also audits the ledger.
+   */
   public @Nullable String flaw() {
     String misnamed = keepsFiles() ? LeftFiles.flaw(spec, winners.published()) : null;
     if (misnamed != null) {

@@ -1,7 +1,7 @@
 package org.deskfarm.core.jobs.state;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.Chunk;
@@ -57,7 +57,9 @@ public final class Tasks {
 
   /** As {@link #overlap}, but far quicker, for a {@code part} that is a map of one split. */
   public static boolean hasPart(TaskName task, TaskName part) {
-    return (task.getBands() == 0 || part.getBands() == 0 || (task.getBands() & part.getBands()) != 0)
+    return (task.getBands() == 0
+            || part.getBands() == 0
+            || (task.getBands() & part.getBands()) != 0)
         && Collections.binarySearch(task.getSplitsList(), part.getSplits(0)) >= 0;
   }
 

@@ -163,7 +163,15 @@ public final class Repairer {
     decommissions = new DecommissionCheck(loop, catalogue, members, locator, verifier, tags);
     evictor =
         new Evictor(table, members, placer.headroom, underway, trimmer, groupChecks, reconcilers);
-    rescueAhead = new RescueAhead(catalogue, members, locator, underway, diskLimit, this::restoreForJob, this::copyAcrossForJob);
+    rescueAhead =
+        new RescueAhead(
+            catalogue,
+            members,
+            locator,
+            underway,
+            diskLimit,
+            this::restoreForJob,
+            this::copyAcrossForJob);
     shuffledAt = loop.now();
     lullAt = shuffledAt;
     tickedAt = shuffledAt;
@@ -421,7 +429,10 @@ public final class Repairer {
     if (sourcesAreBooked(id, need)) {
       return Outcome.LINKS_BOOKED;
     }
-    Member target = need == Need.COVERED_LAST_COPY ? recipients.inAnotherZone(id, need, queue.size(need)) : null;
+    Member target =
+        need == Need.COVERED_LAST_COPY
+            ? recipients.inAnotherZone(id, need, queue.size(need))
+            : null;
     if (target == null) {
       // The trash needs no second floor, and its third copies would take the trunk from what does.
       target = recipients.target(id, need, rescue || demand == Demand.TRASH);

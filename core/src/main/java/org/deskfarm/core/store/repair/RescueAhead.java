@@ -1,26 +1,27 @@
 package org.deskfarm.core.store.repair;
 
-import org.deskfarm.core.store.state.PeerRecord;
-import java.util.List;
-import java.util.ArrayList;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import org.deskfarm.core.store.placement.Demand;
-import org.deskfarm.core.store.placement.Need;
-import org.deskfarm.core.store.state.ObjectPurpose;
-import org.deskfarm.core.store.state.ObjectTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongPredicate;
+import org.deskfarm.core.store.placement.Demand;
 import org.deskfarm.core.store.placement.Locator;
 import org.deskfarm.core.store.placement.Members;
+import org.deskfarm.core.store.placement.Need;
 import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.ObjectPurpose;
+import org.deskfarm.core.store.state.ObjectTable;
+import org.deskfarm.core.store.state.PeerRecord;
 
 /**
  * Just before the nightly job is due, has that part of its input rebuilt that no present PC holds.
- * The job would rebuild it anyway, on its own clock and at 32 reads for each chunk. A chunk that only one
- * floor has is copied to another meanwhile, since the trunk is idle. The input is taken to be the kept states, or without any the files that were put, if the job last read much of
- * the store. See journal/next-night.md and journal/waking-ahead.md.
+ * The job would rebuild it anyway, on its own clock and at 32 reads for each chunk. A chunk that
+ * only one floor has is copied to another meanwhile, since the trunk is idle. The input is taken to
+ * be the kept states, or without any the files that were put, if the job last read much of the
+ * store. See journal/next-night.md and journal/waking-ahead.md.
  */
 final class RescueAhead {
   /** The PCs that are woken ahead have come by then. */
@@ -123,7 +124,9 @@ final class RescueAhead {
   }
 
   private boolean isInput(long id) {
-    return id != 0 && table.contains(id) && (!runs.isEmpty() || table.kind(id) == ObjectPurpose.PUT);
+    return id != 0
+        && table.contains(id)
+        && (!runs.isEmpty() || table.kind(id) == ObjectPurpose.PUT);
   }
 
   /** A holder may only be slow to find a new leader. */

@@ -1,16 +1,16 @@
 package org.deskfarm.core.store.repair;
 
-import org.deskfarm.core.roster.Session;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.format.wire.KeptState;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RescueAheadTest {
   private static final long UNTIL_DUE_MILLIS = 600_000;
