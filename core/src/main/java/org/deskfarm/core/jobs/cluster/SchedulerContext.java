@@ -44,6 +44,11 @@ public final class SchedulerContext {
   /** Whether all PCs that can be woken have just been, for a job that was due. */
   public boolean wokenAhead;
 
+  /** Whether a lasting job keeps the office busy, as of the last pass; and one of short maps. */
+  public boolean officeFull;
+
+  public boolean fullOfShortMaps;
+
   /** How many more splits the jobs may look up in this review. */
   public int surveyBudget;
 

@@ -54,12 +54,14 @@ public final class MapSizer {
   /** The part of a task's memory that one run can fill. */
   private static final double RUN_SHARE = 0.35;
 
+  /** A job this young, with this little for each slot, is expected to be gone in a moment. */
+  private static final long PASSING_MILLIS = 5_000;
+
+  private static final long PASSING_BYTES_PER_SLOT = 64_000_000;
+
   // Until a sample or a map shows otherwise.
   private static final double USUAL_EXPANSION = 0.25;
   static final double USUAL_BYTES_PER_SECOND = 200e6;
-
-  /** Another job fills the office, so neither slots nor the trunk would idle. */
-  public boolean crowded;
 
   private final LoggedJob job;
   private final long stageBytes;
@@ -67,6 +69,7 @@ public final class MapSizer {
   private final Map<Session, Integer> finishedOn = new HashMap<>();
   private final ShareSizer shares = new ShareSizer();
   private double sampledExpansion = USUAL_EXPANSION;
+  private final long startedAt;
   private boolean sampled;
   private boolean slow;
   private long inputBytes;
@@ -78,6 +81,7 @@ public final class MapSizer {
   public MapSizer(LoggedJob job, SchedulerContext context) {
     this.job = job;
     this.context = context;
+    startedAt = context.now();
     stageBytes =
         (long)
             (STAGE_BYTES
@@ -87,6 +91,16 @@ public final class MapSizer {
 
   public static long usualBytes(long inputBytes, int slots) {
     return Math.max(LEAST_USUAL_BYTES, inputBytes / WAVES / Math.max(1, slots));
+  }
+
+  public boolean passing() {
+    return context.now() - startedAt < PASSING_MILLIS
+        && job.history.inputBytes() <= PASSING_BYTES_PER_SLOT * context.slots();
+  }
+
+  /** Whether it passes while another job fills the office, so no slot or link would idle. */
+  public boolean crowded() {
+    return context.officeFull && passing();
   }
 
   public void sampled(double expansion) {
@@ -214,7 +228,7 @@ public final class MapSizer {
     // First maps of one size would all end together, and leave the links idle between their waves.
     least *= warm(peer) ? 1 : context.loop.random().nextDouble(1.0 / TAPER, 1);
     // Each map of a slice reads its whole chunk, from the same few holders.
-    least = crowded ? Math.max(least, ChunkCutter.DEFAULT_CHUNK_SIZE) : least;
+    least = crowded() ? Math.max(least, ChunkCutter.DEFAULT_CHUNK_SIZE) : least;
     return (long) Math.min(usual, Math.max(least, Math.min(grown, last)));
   }
 }

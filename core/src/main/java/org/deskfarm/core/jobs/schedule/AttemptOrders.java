@@ -58,7 +58,7 @@ final class AttemptOrders {
             .setLeaseWindow(attempt.leased ? planner.window(attempt) : 0)
             .setPriority(job.spec.getPriority())
             .setGuest(
-                planner.small.mayBeGuest()
+                Guests.admit(job, planner)
                     && !attempt.ahead
                     && !attempt.leased
                     && attempt.worker.load(context.now()) > attempt.worker.slots())

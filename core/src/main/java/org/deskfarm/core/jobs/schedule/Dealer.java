@@ -106,7 +106,7 @@ final class Dealer {
 
   /** Attempts that only fetch or store count too, since they fill the ports. */
   private boolean crowdsOthers(JobExecution run) {
-    return !run.planner.small.passing() && 2 * run.attempts().size() >= context.slots();
+    return !run.planner.sizer.passing() && 2 * run.attempts().size() >= context.slots();
   }
 
   private boolean mayGetWork(WorkerState worker) {
@@ -187,10 +187,9 @@ final class Dealer {
     workers.removeIf(worker -> !context.ready(worker));
     workers.sort(warmFirst().thenComparingInt(worker -> worker.load(now)));
     hungry.sort(FAIR);
-    boolean full = runs.values().stream().anyMatch(this::crowdsOthers);
-    boolean brisk =
-        runs.values().stream().anyMatch(run -> crowdsOthers(run) && run.planner.mapsAreShort());
-    hungry.forEach(run -> run.planner.small.officeIsFull(full, brisk));
+    List<JobExecution> crowding = runs.values().stream().filter(this::crowdsOthers).toList();
+    context.officeFull = !crowding.isEmpty();
+    context.fullOfShortMaps = crowding.stream().anyMatch(run -> run.planner.mapsAreShort());
     boolean shared = hungry.size() > 1;
     if (!shared
         && hungry.getFirst().planner.mapsAreShort()
@@ -209,7 +208,7 @@ final class Dealer {
         .filter(run -> !run.planner.yielding())
         .forEach(run -> queueReruns(workers, run, now));
     hungry.stream()
-        .filter(run -> run.planner.small.crowded())
+        .filter(run -> run.planner.sizer.crowded())
         .forEach(run -> queueAtInput(workers, run));
     JobExecution queuing = queuing(hungry);
     if (queuing != null) {
@@ -222,7 +221,7 @@ final class Dealer {
   /** The one job that may have tasks before there are slots for them. The others overtake those. */
   private static @Nullable JobExecution queuing(List<JobExecution> hungry) {
     List<JobExecution> lasting =
-        hungry.stream().filter(run -> hungry.size() == 1 || !run.planner.small.passing()).toList();
+        hungry.stream().filter(run -> hungry.size() == 1 || !run.planner.sizer.passing()).toList();
     List<JobExecution> large =
         lasting.size() == 1 ? lasting : lasting.stream().filter(run -> !run.slight()).toList();
     return large.size() == 1

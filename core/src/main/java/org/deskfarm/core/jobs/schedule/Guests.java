@@ -7,6 +7,8 @@ import java.util.Map;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.Stage;
 
 /**
@@ -29,6 +31,12 @@ final class Guests {
     this.runs = runs;
   }
 
+  /** Only a short query. A Python function may take any time, whatever its input. */
+  static boolean admit(LoggedJob job, Planner planner) {
+    Program program = job.spec.getProgram();
+    return planner.sizer.passing() && program.hasStage() && program.getPythonsCount() == 0;
+  }
+
   /** Returns those of the jobs that can't be guests, and so may take slots back. */
   List<JobExecution> review(List<JobExecution> ranked, Preemption.Starter dealer) {
     List<JobExecution> claimants = new ArrayList<>();
@@ -36,7 +44,7 @@ final class Guests {
       if (run.job.spec.getProgram().hasStage()) {
         endLongStays(run);
       }
-      if (!run.planner.small.mayBeGuest() || !run.hasWork() || !lodge(run, dealer)) {
+      if (!admit(run.job, run.planner) || !run.hasWork() || !lodge(run, dealer)) {
         claimants.add(run);
       }
     }
@@ -72,7 +80,7 @@ final class Guests {
       JobExecution host = runs.get(each.job);
       if (host != null
           && each.needsSlot(context.now())
-          && !host.planner.small.mayBeGuest()
+          && !admit(host.job, host.planner)
           && host.priority() <= query.priority()) {
         slots++;
       }

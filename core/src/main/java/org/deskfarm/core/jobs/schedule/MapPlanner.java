@@ -328,7 +328,7 @@ final class MapPlanner {
                 < worker.slots();
     boolean spare =
         room
-            && !sizer.crowded
+            && !sizer.crowded()
             && trunkSeconds + splitSeconds
                 <= SPARE_SHARE * secondsLeft(backlog) / crossings.speedUpToCome()
                     + NEGLIGIBLE_SECONDS;

@@ -70,7 +70,6 @@ final class Planner {
   final RangeSizes sizes;
   final MapSizer sizer;
   final JobCrew crew;
-  final SmallJobRules small;
   final TaskClaims claims;
   final Doubts doubts;
   final MapLeases leases;
@@ -109,7 +108,6 @@ final class Planner {
     bands = new Bands(job, context, index.zones);
     bands.review(crew.onDuty(context.eligible.of(job)));
     sizer = new MapSizer(job, context);
-    small = new SmallJobRules(job, context, sizer);
     sizes = new RangeSizes(job);
     sampler = new Sampler(job, context, index);
     purity = new PurityCheck(job, context, index);
@@ -335,7 +333,7 @@ final class Planner {
    * maps.
    */
   boolean slight(int demand) {
-    return small.passing() || SLIGHT_PART * ((long) demand + waitingTasks()) <= context.slots();
+    return sizer.passing() || SLIGHT_PART * ((long) demand + waitingTasks()) <= context.slots();
   }
 
   /** An {@code adopted} attempt was started by an earlier leader. */
@@ -483,7 +481,9 @@ final class Planner {
             paces::knows,
             costs::isCold));
     claims.review(attempts, lost);
-    backups.review(attempts, lost, excused, claims::doubled, small.cloned());
+    // A passing job is as slow as its slowest task, and short maps make way with no work lost.
+    boolean cloned = context.fullOfShortMaps && sizer.passing();
+    backups.review(attempts, lost, excused, claims::doubled, cloned);
     costs.offer(
         Stream.concat(claims.reruns.stream(), backups.wanted()).toList(),
         Stream.concat(claims.reruns.stream(), claims.retries.stream()).toList());

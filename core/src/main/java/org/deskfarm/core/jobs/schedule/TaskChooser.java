@@ -24,6 +24,9 @@ final class TaskChooser {
     AHEAD
   }
 
+  /** In a full office a holder's slot is had sooner than its chunk (journal/small-jobs.md). */
+  private static final long HOLDER_WAIT_MILLIS = 400;
+
   private final LoggedJob job;
   private final SchedulerContext context;
   private final Planner planner;
@@ -31,6 +34,7 @@ final class TaskChooser {
   private final MapLeases leases;
   private final AttemptQuota quota;
   private final VainLooks vainLooks = new VainLooks();
+  private final long startedAt;
 
   TaskChooser(LoggedJob job, SchedulerContext context, Planner planner) {
     this.job = job;
@@ -39,6 +43,7 @@ final class TaskChooser {
     crew = planner.crew;
     leases = planner.leases;
     quota = planner.quota;
+    startedAt = context.now();
   }
 
   @Nullable TaskName next(WorkerState worker, Search search) {
@@ -112,7 +117,7 @@ final class TaskChooser {
 
   /** Whether this is a passing job, and some of its next tasks' input is on the peer. */
   boolean prefers(WorkerState worker) {
-    return planner.small.passing()
+    return planner.sizer.passing()
         && crew.onDuty(worker)
         && (planner.backlog().isEmpty()
             ? planner.homes.isHome(worker)
@@ -133,13 +138,19 @@ final class TaskChooser {
               now,
               () -> planner.maps.local(worker, planner.backlog()));
       case ANYWHERE ->
-          planner.small.waitsForHolders()
+          waitsForHolders(now)
               ? null
               : planner.maps.remote(
                   worker,
                   planner.backlog(),
                   Math.max(planner.speculator.maps.meanMillis(), planner.lullMillis()) / 1000.0);
     };
+  }
+
+  private boolean waitsForHolders(long now) {
+    return now - startedAt < HOLDER_WAIT_MILLIS
+        && planner.sizer.crowded()
+        && job.splits.generators() == 0;
   }
 
   private @Nullable TaskName reduce(WorkerState worker, Search search, long lullMillis) {
