@@ -171,9 +171,9 @@ final class Backups {
       Attempt late = each.next();
       if (!late.worker.equals(worker)
           && !late.reported
+          && eligible.test(late)
           && !costs.waitsForWarmer(worker, late.task)
           && !costs.waitsForUntried(worker, late.task)
-          && eligible.test(late)
           && suits(worker, late)) {
         if (runnable.test(late.task)) {
           return late.task;

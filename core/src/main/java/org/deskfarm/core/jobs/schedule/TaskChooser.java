@@ -180,14 +180,15 @@ final class TaskChooser {
     task =
         task == null && planner.reducing() ? planner.reduces.next(worker, Search.LOCAL, 0) : task;
     String zone = planner.zoneOf(worker);
+    int slots = planner.bands.slots(zone);
     return task != null
         ? task
         : backup(
             worker,
             late ->
-                planner.zoneOf(late.worker).equals(zone)
-                    && crew.onDuty(late.worker)
-                    && planner.bands.slots(zone) <= late.worker.slots());
+                slots <= late.worker.slots()
+                    && planner.zoneOf(late.worker).equals(zone)
+                    && crew.onDuty(late.worker));
   }
 
   private @Nullable TaskName backup(WorkerState worker, Predicate<Attempt> wanted) {
