@@ -81,6 +81,18 @@ final class PlacesIT {
     assertThat(status().get("peers_uncallable").getAsInt()).isZero();
   }
 
+  @Test
+  void aPcWhoseTokenNamedOnlyPeersThatHaveGoneIsCalledByTheLeader() throws Exception {
+    office.join("late", token, "--laptop").expect(0);
+    Path settings = folder.resolve("late").resolve(PeerConfig.FILE);
+    String gone = "peers = founder@127.0.0.1:" + ReservedPorts.on("127.0.0.1");
+    Files.writeString(settings, Files.readString(settings).replaceFirst("(?m)^peers = .*", gone));
+
+    office.start("late");
+
+    office.awaitPresent(5);
+  }
+
   private JsonObject status() throws Exception {
     return office.ok("status", "--json").json().getAsJsonObject();
   }

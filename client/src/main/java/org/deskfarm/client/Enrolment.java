@@ -8,6 +8,7 @@ import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Enrol;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Request;
@@ -38,11 +39,12 @@ public final class Enrolment implements AutoCloseable {
    * Has the public key certified. The private one never leaves this PC. Asking again with the same
    * name and keys uses up nothing more of the token.
    */
-  public Admitted enrol(String name, KeyPair keys, boolean wantsSeat)
+  public Admitted enrol(Contact self, KeyPair keys, boolean wantsSeat)
       throws IOException, InterruptedException {
     var enrol =
         Enrol.newBuilder()
-            .setName(name)
+            .setName(self.getName())
+            .setAddress(self)
             .setPublicKey(Keys.publicPart(keys))
             .setMayHoldSeat(wantsSeat)
             .setRelease(Releases.own());

@@ -81,7 +81,9 @@ public final class PeerCommand extends AccessCommand {
     try (var enrolment = new Enrolment(guest, timeoutOr(Duration.ofSeconds(30)))) {
       Policy policy = enrolment.policy();
       options.place(this, policy, guest.peers());
-      admitted = enrolment.enrol(options.name(), Keys.keptIn(options.folder.joiningKey()), seated);
+      admitted =
+          enrolment.enrol(
+              options.contactFor(guest.peers()), Keys.keptIn(options.folder.joiningKey()), seated);
       options.write(guest.peers(), admitted.mayHoldSeat(), !unconfined, false);
       PolicyFile.write(folder, policy);
     } catch (Refused refused) {

@@ -179,6 +179,11 @@ final class PeerOptions {
         .build();
   }
 
+  /** With the address at which those peers would reach it now. */
+  Contact contactFor(List<Contact> peers) throws IOException {
+    return contact().toBuilder().setHost(PeerConfig.hostOf(host, peers)).build();
+  }
+
   void writeFounder(boolean founding) throws IOException {
     write(List.of(), true, true, founding);
   }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.deskfarm.core.access.leader.Authorizer;
+import org.deskfarm.core.access.leader.Newcomers;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
@@ -20,6 +21,7 @@ import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.leader.StoreLeader;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.WorkBudget;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
@@ -43,6 +45,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
   private final JobLeader jobs;
   private final Authorizer authorizer;
   private final QuarantineLeader quarantine;
+  private final Newcomers newcomers;
   private final Departments departments;
   private final Map<RequestId, PendingRequest> inTurn = new HashMap<>();
   private boolean jobsTakenUp;
@@ -65,6 +68,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
         new JobLeader(
             loop, jobTable, books.register(), sessionManager, store.forJobs(), log, guard);
     authorizer = new Authorizer(loop, log, sessionManager, notary, books);
+    newcomers = new Newcomers(loop, books.register(), books.catalogue().peers);
     quarantine =
         new QuarantineLeader(
             loop, log, sessionManager, quarantined, books.catalogue(), jobs::follow);
@@ -118,6 +122,11 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
   @Override
   public boolean isUncallable(String peer) {
     return store.forJobs().departure(peer) == Departure.TOOK_NO_CALLS;
+  }
+
+  @Override
+  public @Nullable Contact newcomer() {
+    return newcomers.next();
   }
 
   @Override

@@ -20,6 +20,7 @@ import org.deskfarm.format.wire.AccessImage;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.AddUser;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Enrol;
 import org.deskfarm.format.wire.Holder;
 import org.deskfarm.format.wire.Invite;
@@ -41,6 +42,7 @@ public final class PrincipalRegistry {
   /** A P-256 public key, in the X.509 encoding. */
   private static final int KEY_BYTES = 91;
 
+  private static final int LONGEST_HOST = 253;
   private static final Duration LONGEST_INVITATION = Duration.ofDays(90);
 
   /** A lost history may have certified a name by a fast clock, but by none that is this fast. */
@@ -214,7 +216,10 @@ public final class PrincipalRegistry {
   private Holder enrol(Enrol enrol, String guest, Occasion when) {
     Holder invitation = holders.get(new Identity(Role.GUEST, guest));
     Holder known = holders.get(new Identity(Role.PEER, enrol.getName()));
-    if (invitation == null || when.now() > invitation.getExpiresMillis()) {
+    Contact address = enrol.getAddress();
+    if (address.getHost().length() > LONGEST_HOST || address.getPort() >>> Short.SIZE != 0) {
+      throw new Refused(INVALID, "this PC's host or port is not valid");
+    } else if (invitation == null || when.now() > invitation.getExpiresMillis()) {
       throw new Refused(FORBIDDEN, "the token has expired or been revoked; ask for a new one");
     } else if (known != null && known.getPublicKey().equals(enrol.getPublicKey())) {
       return known;
@@ -231,6 +236,12 @@ public final class PrincipalRegistry {
     }
     Holder.Builder peer = admit(Role.PEER, enrol.getName(), enrol.getPublicKey(), when);
     peer.setInvitation(guest);
+    if (enrol.hasAddress()) {
+      peer.getEnrolledAtBuilder()
+          .setName(enrol.getName())
+          .setHost(address.getHost())
+          .setPort(address.getPort());
+    }
     put(invitation.toBuilder().setUsesLeft(invitation.getUsesLeft() - 1).build());
     return put(peer.setMayHoldSeat(enrol.getMayHoldSeat() && invitation.getMayHoldSeat()).build());
   }

@@ -18,6 +18,7 @@ import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.SeatedPeer;
 import org.deskfarm.format.wire.Seating;
+import org.jspecify.annotations.Nullable;
 
 /** The state machine that a seat keeps, as consensus sees it. Everything runs on the loop. */
 public interface Replica {
@@ -178,6 +179,11 @@ public interface Replica {
     /** Whether it takes no new connections, so that a candidate couldn't ask for its vote. */
     default boolean isUncallable(String peer) {
       return false;
+    }
+
+    /** A peer that may know nobody to ask who leads, if it is time to call one. */
+    default @Nullable Contact newcomer() {
+      return null;
     }
 
     /** Runs the action once it is committed that these PCs have a log, or are about to. */

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.deskfarm.core.env.Identity;
@@ -347,6 +348,7 @@ final class MembershipManager {
       remindAt = loop.now() + REMIND_MILLIS;
       consensus.remind();
       readdress();
+      Optional.ofNullable(leadership).map(Replica.Leadership::newcomer).ifPresent(directory::ask);
       if (loop.now() >= surveyAt) {
         heedQuarantine();
         evening = leadership != null && eveningSteps > 0 && wantsEvening(newPlan(leadership));
