@@ -73,7 +73,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 
 - [Leases](leases.md), and what a map costs the leader
 - [The optimising compiler, for whoever leads](leaders-compiler.md)
-- [What a successor needs before it can deal](successors.md), and [what a lost leader costs real peers](cold-successors.md)
+- [What a successor needs before it can deal](successors.md), [what a lost leader costs real peers](cold-successors.md), and [compiling its code beforehand](warm-successors.md)
 - [Dealing a job of millions of chunks](cheaper-dealing.md)
 - [How often an exodus takes the seats](seats-in-an-exodus.md)
 - [A name on three PCs](three-pcs.md) before it is acknowledged

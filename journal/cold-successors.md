@@ -78,3 +78,5 @@ Some of that is the first leader's, which was cold too. It is the largest gain t
 - It costs each heir 35 CPU seconds, and in a storm the heirs change every few seconds.
 - The model would run in the heap of a seat that may hold a gigabyte of catalogue, and write a made-up office into its log.
 - It saves seconds, once in a job. A real night lasts minutes.
+
+[Later](warm-successors.md) the modelled job moved into the making of the start-up cache.
