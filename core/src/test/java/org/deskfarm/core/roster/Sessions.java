@@ -16,6 +16,7 @@ public final class Sessions {
     hello.getInfoBuilder().setSlots(1).addCorePoolsBuilder().setId(machine).setCores(2);
     hello.getInfoBuilder().getContactBuilder().setFloor("floor" + machine);
     var session = new Session(roster, null, hello.build());
+    session.heardAt = now;
     session.dueAt = now;
     return session;
   }
