@@ -1,6 +1,8 @@
 package org.deskfarm.core.jobs.schedule;
 
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.format.wire.Stage;
@@ -28,6 +30,10 @@ final class RebuildLimit {
   private static final int SPLITS_LOOKED_AT = 4;
 
   private final IntPredicate hasNoHolder;
+
+  /** Every peer is offered every map that waits here, so each is looked up once in a review. */
+  private final Map<TaskName, Boolean> known = new HashMap<>();
+
   private long room = Long.MAX_VALUE;
   private long reserved;
 
@@ -36,6 +42,7 @@ final class RebuildLimit {
   }
 
   void review(Collection<Attempt> attempts, int slots, double departureRate) {
+    known.clear();
     if (departureRate == 0) {
       room = Long.MAX_VALUE;
       return;
@@ -62,11 +69,11 @@ final class RebuildLimit {
   }
 
   boolean admits(TaskName task) {
-    return hasRoom() || !rebuilds(task);
+    return hasRoom() || !known.computeIfAbsent(task, this::rebuilds);
   }
 
   boolean admitsRerun(TaskName task) {
-    return room > reserved || !rebuilds(task);
+    return room > reserved || !known.computeIfAbsent(task, this::rebuilds);
   }
 
   boolean rebuilds(TaskName task) {
