@@ -56,6 +56,9 @@ class PackageIT {
       assertThat(home.resolve("lib/../cache/cache.aot")).exists();
       assertThat(home.resolve("lib/../cache/peer.aot")).exists();
       assertThat(home.resolve("lib/../cache/worker.aot")).exists();
+      assertThat(home.resolve("lib/../cache/leader.classes")).content().contains(".Dealer\n");
+      Farm.eventually(
+          "its seat is warm", () -> office.process("first").err().contains("the leader's code"));
       String token = office.invite("--seats", "--uses", 5);
       for (String name : List.of("second", "third", "fourth")) {
         office.add(name, token, "--desktop");

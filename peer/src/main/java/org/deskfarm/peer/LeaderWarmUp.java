@@ -92,7 +92,7 @@ public final class LeaderWarmUp {
       }
     }
     if (classes.isEmpty()) {
-      LOG.debug("The leader's classes are initialised");
+      LOG.info("This seat has prepared the leader's code");
     } else {
       loop.after(STEP_MILLIS, this::step);
     }
