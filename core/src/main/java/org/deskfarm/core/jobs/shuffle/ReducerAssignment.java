@@ -74,7 +74,7 @@ final class ReducerAssignment implements Homes {
     this.mayGather = mayGather;
     settler = new HomeSettler(job, context, bands, sizes, table);
     seconds = new SecondHomes(job, context, bands, sizes, table);
-    regathering = new Regathering(job, context, bands.zones, sizes);
+    regathering = new Regathering(context::now, this::fetchOf);
     mover = new HomeMover(job, context, bands, sizes, table, regathering, this::claimed);
   }
 
@@ -204,6 +204,16 @@ final class ReducerAssignment implements Homes {
     double waves = whole + 0.5;
     return laggard.home.session.quiet(context.now())
         || regathering.beats(laggard.range, waves * reduceMillis + Math.max(0, laggard.delay));
+  }
+
+  private Regathering.Fetch fetchOf(int range) {
+    int band = job.shuffle.bandOf(range).getNumber();
+    List<String> places = job.shuffle.floors();
+    double rate =
+        places.isEmpty()
+            ? Double.POSITIVE_INFINITY
+            : bands.zones.floorsBytesPerSecond(places.get(band));
+    return new Regathering.Fetch(band, sizes.bytes(range), rate);
   }
 
   /** Those that have changed since the search are judged again. */
