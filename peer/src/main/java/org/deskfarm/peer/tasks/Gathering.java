@@ -42,12 +42,16 @@ import org.deskfarm.net.PooledThread;
 import org.deskfarm.transfer.RunReader;
 import org.deskfarm.transfer.Transfers;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gathers this peer's ranges of one band while the job's maps still run, without taking a slot. A
  * thread watches over the reads that the {@link FetchPlanner} decides on.
  */
 final class Gathering implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Gathering.class);
+
   private static final long PAUSE_MILLIS = 200;
 
   /** Less than it takes a new read to count as standing still. */
@@ -350,7 +354,8 @@ final class Gathering implements AutoCloseable {
   }
 
   private void copy(RangeCopy copy) {
-    var _ =
+    long began = now();
+    boolean broken =
         breaks(
             () ->
                 reader.copy(
@@ -362,6 +367,13 @@ final class Gathering implements AutoCloseable {
                       quietly(() -> planner.advanced(copy, bytes, now()));
                     },
                     piece -> quietly(() -> planner.arrived(copy, piece.getDigest(), piece))));
+    log.debug(
+        "Job {}: the copy of range {} from {} {} after {} ms",
+        job,
+        copy.range,
+        copy.home.getName(),
+        broken ? "broke" : "ended",
+        now() - began);
     progress(
         () -> {
           reads.remove(copy);
