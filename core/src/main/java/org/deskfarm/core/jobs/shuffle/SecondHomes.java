@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
@@ -12,6 +14,7 @@ import org.deskfarm.core.jobs.layout.RangeSizes;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.Band;
+import org.jspecify.annotations.Nullable;
 
 /**
  * While peers keep leaving near a job's end, gives each range a second, warm home, which copies
@@ -34,6 +37,8 @@ final class SecondHomes {
 
   /** For each peer. Copying more would outlast what the rate says of the future. */
   private static final double MOST_BYTES = 500_000_000;
+
+  private static final int MOST_PASSED = 8;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -94,41 +99,59 @@ final class SecondHomes {
   /** A home's ranges share their second home, so that fewer pairs of departures lose any. */
   private void settle(Band band, int[] homes, Homes.Outlook outlook) {
     long now = context.now();
-    List<WorkerState> candidates = new ArrayList<>(outlook.onDuty());
-    candidates.removeIf(
-        worker ->
-            !bands.reads(worker, band.getFirstRange())
-                || !context.ready(worker)
-                || worker.session.quiet(now)
-                || outlook.cold().test(worker));
+    var candidates =
+        new PriorityQueue<WorkerState>(
+            Comparator.comparingDouble(
+                worker ->
+                    (table.at(worker).size() + 1)
+                        * outlook.slowness().applyAsDouble(worker)
+                        / worker.slots()));
+    outlook.onDuty().stream()
+        .filter(worker -> bands.reads(worker, band.getFirstRange()) && context.ready(worker))
+        .filter(worker -> !worker.session.quiet(now) && !outlook.cold().test(worker))
+        .forEach(candidates::add);
     Set<WorkerState> changed = new LinkedHashSet<>();
     for (WorkerState first : List.copyOf(table.homes.keySet())) {
       List<Integer> ranges =
           table.at(first).stream()
               .filter(range -> homes[range] == 1 && job.shuffle.bandOf(range).equals(band))
               .toList();
-      if (ranges.isEmpty() || first.session.quiet(now)) {
-        continue;
+      WorkerState second =
+          ranges.isEmpty() || first.session.quiet(now)
+              ? null
+              : take(candidates, first, ranges.size());
+      if (second != null) {
+        for (int range : ranges) {
+          table.addCopy(second, range, first);
+          homes[range]++;
+        }
+        candidates.add(second);
+        changed.add(second);
       }
-      candidates.stream()
-          .filter(worker -> !worker.equals(first) && hasRoom(worker, ranges.size()))
-          .min(
-              Comparator.comparing((WorkerState worker) -> sharesMachine(worker, first))
-                  .thenComparingDouble(
-                      worker ->
-                          (table.at(worker).size() + ranges.size())
-                              * outlook.slowness().applyAsDouble(worker)
-                              / worker.slots()))
-          .ifPresent(
-              second -> {
-                for (int range : ranges) {
-                  table.addCopy(second, range, first);
-                  homes[range]++;
-                }
-                changed.add(second);
-              });
     }
     changed.forEach(table::tell);
+  }
+
+  /** Of the few that have least to do, the first on another machine, or else the first. */
+  private @Nullable WorkerState take(Queue<WorkerState> candidates, WorkerState first, int ranges) {
+    List<WorkerState> passed = new ArrayList<>();
+    WorkerState chosen = null;
+    while (chosen == null && !candidates.isEmpty() && passed.size() < MOST_PASSED) {
+      WorkerState next = candidates.remove();
+      if (!hasRoom(next, ranges)) {
+        continue;
+      } else if (sharesMachine(next, first)) {
+        passed.add(next);
+      } else {
+        chosen = next;
+      }
+    }
+    if (chosen == null) {
+      chosen = passed.stream().filter(each -> !each.equals(first)).findFirst().orElse(null);
+    }
+    passed.remove(chosen);
+    candidates.addAll(passed);
+    return chosen;
   }
 
   private boolean hasRoom(WorkerState worker, int moreRanges) {
