@@ -202,7 +202,7 @@ public final class FetchPlanner<P> {
   public List<RangeCopy> copies(long now, boolean awaited) {
     List<RangeCopy> started = new ArrayList<>();
     for (RangeCopy copy : List.copyOf(awaitedCopies.values())) {
-      if (suspected.test(copy.home.getName()) || copy.lags(now, patienceMillis(awaited))) {
+      if (suspected.test(copy.home.getName()) || copy.lags(now, patienceMillis(awaited), awaited)) {
         stopAwaiting(copy);
       } else if (copy.begin(now)) {
         started.add(copy);

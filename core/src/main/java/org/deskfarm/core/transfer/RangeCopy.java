@@ -10,6 +10,8 @@ public final class RangeCopy {
   /** A home that sends more slowly may be the very one whose range had to move. */
   private static final long LEAST_BYTES_PER_MILLI = 5_000;
 
+  private static final long LEAST_AWAITED_BYTES_PER_MILLI = 25_000;
+
   public final int range;
   public final Contact home;
 
@@ -39,8 +41,9 @@ public final class RangeCopy {
     advancedAt = now;
   }
 
-  boolean lags(long now, double patienceMillis) {
-    return begun
-        && now - Math.min(advancedAt, begunAt + bytes / LEAST_BYTES_PER_MILLI) > patienceMillis;
+  /** {@code awaited} if a reduce is waiting on this peer. */
+  boolean lags(long now, double patienceMillis, boolean awaited) {
+    long allowed = bytes / (awaited ? LEAST_AWAITED_BYTES_PER_MILLI : LEAST_BYTES_PER_MILLI);
+    return begun && now - Math.min(advancedAt, begunAt + allowed) > patienceMillis;
   }
 }

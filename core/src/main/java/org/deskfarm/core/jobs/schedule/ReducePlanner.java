@@ -132,7 +132,7 @@ final class ReducePlanner {
     if (rivals.isOvertaken(attempt)) {
       return true;
     }
-    return attempt.ahead
+    return (attempt.ahead || homes.areDoubled())
         && attempt.task.hasRange()
         && attempt.stage == Stage.QUEUED
         && speculator.reduces.count() > 0
@@ -154,14 +154,16 @@ final class ReducePlanner {
         && (!coldWorkersPay || worker.attempts.size() >= worker.slots());
   }
 
+  /** A slow or cold home leaves its ranges to their other homes. */
   private @Nullable Integer own(WorkerState worker, long lullMillis) {
     if (!homes.areDoubled()) {
       return homes.own(worker);
     }
-    Integer range = isTooCold(worker, lullMillis) ? null : homes.own(worker);
-    return range == null && !costs.isCold(worker) && mayHelp(worker, lullMillis)
-        ? rivals.toJoin(worker)
-        : range;
+    if (!mayHelp(worker, lullMillis)) {
+      return null;
+    }
+    Integer range = homes.own(worker);
+    return range == null && !costs.isCold(worker) ? rivals.toJoin(worker) : range;
   }
 
   private boolean keepsPace(WorkerState home) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.layout.Bands;
@@ -47,6 +48,7 @@ final class SecondHomes {
   private final HomeTable table;
   private long departedAt = Long.MIN_VALUE / 2;
   private boolean wanted;
+  private ToDoubleFunction<WorkerState> slowness = _ -> 1;
 
   SecondHomes(
       LoggedJob job, SchedulerContext context, Bands bands, RangeSizes sizes, HomeTable table) {
@@ -68,6 +70,7 @@ final class SecondHomes {
   void review(Homes.Outlook outlook) {
     double rate = context.store.departureRate();
     double mapped = job.winners.mapped();
+    slowness = outlook.slowness();
     wanted =
         !OFF
             && (wanted || context.now() - departedAt < RECENT_MILLIS)
@@ -87,7 +90,7 @@ final class SecondHomes {
     if (wanted && job.winners.open(Tasks.reduce(range)) && !table.at(worker).contains(range)) {
       table.homesOf(range).stream()
           .filter(home -> !home.session.quiet(context.now()))
-          .findFirst()
+          .min(Comparator.comparingDouble(slowness))
           .ifPresent(
               home -> {
                 table.addCopy(worker, range, home);
@@ -104,7 +107,7 @@ final class SecondHomes {
             Comparator.comparingDouble(
                 worker ->
                     (table.at(worker).size() + 1)
-                        * outlook.slowness().applyAsDouble(worker)
+                        * slowness.applyAsDouble(worker)
                         / worker.slots()));
     outlook.onDuty().stream()
         .filter(worker -> bands.reads(worker, band.getFirstRange()) && context.ready(worker))
