@@ -47,7 +47,6 @@ final class Recipients {
   private final Locator locator;
   private final Placer placer;
   private final RepairTargets targets;
-  private final RepairQueue queue;
   private final RepairShares shares;
   private final PendingRepairs underway;
   private final Function<Member, Reconciler> reconcilers;
@@ -58,7 +57,6 @@ final class Recipients {
       Members members,
       Locator locator,
       Placer placer,
-      RepairQueue queue,
       RepairShares shares,
       PendingRepairs underway,
       Function<Member, Reconciler> reconcilers) {
@@ -67,7 +65,6 @@ final class Recipients {
     this.members = members;
     this.locator = locator;
     this.placer = placer;
-    this.queue = queue;
     this.shares = shares;
     this.underway = underway;
     this.reconcilers = reconcilers;

@@ -146,8 +146,7 @@ public final class Repairer {
     trace = new RepairTrace(table, members, queue, underway);
     shares = new RepairShares(zones, queue, monitor);
     recipients =
-        new Recipients(
-            loop, catalogue, members, locator, placer, queue, shares, underway, reconcilers);
+        new Recipients(loop, catalogue, members, locator, placer, shares, underway, reconcilers);
     renewer =
         new RunRenewer(
             loop, table, members, locator, placer, demands, recipients, shares, underway, trace);

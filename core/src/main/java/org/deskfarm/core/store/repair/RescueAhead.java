@@ -99,12 +99,8 @@ final class RescueAhead {
     int last = Math.min(runs.isEmpty() ? Math.min(end, table.rows()) : end, next + LOOKS_PER_TICK);
     for (; next < last && ordered.size() < most; next++) {
       long id = runs.isEmpty() ? table.idAt(next) : runs.getLong(next);
-      if (!isInput(id)) {
-        continue;
-      } else if (isToBeRebuilt(id) && order.test(id)) {
-        ordered.add(id);
-      } else if (runs.isEmpty() && lopsided.size() < MOST_LOPSIDED && isOnOneFloor(id)) {
-        lopsided.add(id);
+      if (isInput(id)) {
+        inspect(id);
       }
     }
     for (int waits = 0; waits < WAITS && !lopsided.isEmpty(); ) {
@@ -112,6 +108,14 @@ final class RescueAhead {
       if (isInput(id) && isOnOneFloor(id) && hasRoomFor(id) && !copyAcross.test(id)) {
         waits++;
       }
+    }
+  }
+
+  private void inspect(long id) {
+    if (isToBeRebuilt(id) && order.test(id)) {
+      ordered.add(id);
+    } else if (runs.isEmpty() && lopsided.size() < MOST_LOPSIDED && isOnOneFloor(id)) {
+      lopsided.add(id);
     }
   }
 
@@ -123,10 +127,11 @@ final class RescueAhead {
     end = runs.isEmpty() && readsMuch ? table.rows() : runs.size();
   }
 
+  /** A chunk that nothing holds stays only for its group's parity. */
   private boolean isInput(long id) {
     return id != 0
         && table.contains(id)
-        && (!runs.isEmpty() || table.kind(id) == ObjectPurpose.PUT);
+        && (!runs.isEmpty() || (table.kind(id) == ObjectPurpose.PUT && table.holds(id) > 0));
   }
 
   /** A holder may only be slow to find a new leader. */
