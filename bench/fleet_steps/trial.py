@@ -16,10 +16,11 @@ from harness.storm import RETURNS, Event, Storm
 from . import answer, client, layout, machine, meter, sizes, table, where
 from .bed import SMALL_INPUT, Fleet
 
-SHAPES = r"cold|warm-up|calm|defaults|small|exodus|sleepers|killed-leader|frozen-leader|storm-\d+"
+SHAPES = r"cold|warm-up|calm|defaults|small|exodus|sleepers|killed-leader|frozen-leader|storm-\d+(-killed)?"
 LEAVING_SHARE = 0.3
 NAP_SECONDS = 90
 LEADER_FALLS_AT = 0.4
+LEADER_FALLS_IN_STORM_AT = 0.65
 SMALL_JOBS = 10
 SETTLING_SECONDS = 3
 
@@ -116,7 +117,9 @@ def departures(name: str, peers: int, calm: float, leader: int) -> list[Event]:
     if not calm:
         raise SystemExit(f"{name} needs a calm run before it")
     if kind == "storm":
-        return Storm(peers, calm, int(seed)).with_deadlines()
+        seed, _, killed = seed.partition("-")
+        fall = [Event(LEADER_FALLS_IN_STORM_AT * calm, leader, "crash")] if killed else []
+        return sorted(Storm(peers, calm, int(seed)).with_deadlines() + fall, key=lambda event: event[0])
     if kind in ("killed", "frozen"):
         return [Event(LEADER_FALLS_AT * calm, leader, "crash" if kind == "killed" else "sleep")]
     draw = random.Random(1)
