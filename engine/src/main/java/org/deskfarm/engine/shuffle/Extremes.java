@@ -39,6 +39,10 @@ final class Extremes {
   RowPacking add(long[][] columns, int count) {
     boolean covered = true;
     for (int column = 0; column < columns.length; column++) {
+      if (packing != null
+          && Sums.within(columns[column], count, smallest[column], largest[column])) {
+        continue;
+      }
       smallest[column] = Math.min(smallest[column], Sums.smallest(columns[column], count));
       largest[column] = Math.max(largest[column], Sums.largest(columns[column], count));
       if (packing != null && !packing.covers(column, smallest[column], largest[column])) {

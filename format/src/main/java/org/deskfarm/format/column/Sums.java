@@ -22,7 +22,11 @@ public final class Sums {
   }
 
   public static long smallest(long[] values, int from, int to) {
-    return ~largest(values, from, to, -1);
+    long inverse = Long.MIN_VALUE;
+    for (int i = from; i < to; i++) {
+      inverse = Math.max(inverse, ~values[i]);
+    }
+    return ~inverse;
   }
 
   /** {@code Long.MIN_VALUE} if there are none. */
@@ -31,16 +35,23 @@ public final class Sums {
   }
 
   public static long largest(long[] values, int from, int to) {
-    return largest(values, from, to, 0);
+    long inverse = Long.MAX_VALUE;
+    for (int i = from; i < to; i++) {
+      inverse = Math.min(inverse, ~values[i]);
+    }
+    return ~inverse;
   }
 
-  private static long largest(long[] values, int from, int to, long flip) {
-    // The compiler can't tell that it is.
-    long zero = flip ^ (flip >> 1);
-    long largest = Long.MIN_VALUE;
-    for (int i = from; i < to; i++) {
-      largest = Math.max(largest, (values[i] ^ flip) + zero);
+  /**
+   * True only if the first so many all lie from one bound to another that is not below it. It may
+   * be false for bounds that are 2^63 or more apart. Unlike a least value, it gets vectors on any
+   * processor.
+   */
+  public static boolean within(long[] values, int count, long least, long most) {
+    long outside = 0;
+    for (int i = 0; i < count; i++) {
+      outside |= (values[i] - least) | (most - values[i]);
     }
-    return largest;
+    return outside >= 0;
   }
 }

@@ -61,12 +61,12 @@ final class Transform {
 
   private long differences(long[] values, int count, int signed) {
     long[] codes = this.codes;
-    long previous = base;
+    // A loop gets vectors only if it has one index for all of its arrays.
+    codes[0] = base;
+    System.arraycopy(values, 0, codes, 1, count - 1);
     long all = 0;
     for (int i = 0; i < count; i++) {
-      long value = values[i];
-      long code = code(value - previous, signed);
-      previous = value;
+      long code = code(values[i] - codes[i], signed);
       codes[i] = code;
       all |= code;
     }

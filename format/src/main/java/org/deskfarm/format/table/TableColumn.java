@@ -115,9 +115,7 @@ public final class TableColumn {
     long[] numbers = part(0);
     long largest = Math.powExact(10L, digits) - 1;
     if (!hasBlanks) {
-      return Sums.smallest(numbers, rows) < 0 || Sums.largest(numbers, rows) > largest
-          ? null
-          : numbers;
+      return Sums.within(numbers, rows, 0, largest) ? numbers : null;
     }
     long outside = 0;
     for (int row = 0; row < rows; row++) {
@@ -198,7 +196,7 @@ public final class TableColumn {
     if (distinctTexts == 0) {
       int count = readTexts(entries);
       MalformedException.unless(
-          Sums.smallest(codes, rows) >= 0 && Sums.largest(codes, rows) < count,
+          Sums.within(codes, rows, 0, count - 1),
           "a code has no text");
       distinctTexts = count;
     }

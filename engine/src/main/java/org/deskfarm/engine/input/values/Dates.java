@@ -33,19 +33,22 @@ public final class Dates {
   /** A {@link Digits#date} has four bits for its month. */
   private static final int MONTH_CODES = 16;
 
+  private static final int MONTH_BITS = Integer.numberOfTrailingZeros(MONTH_CODES * YEARS);
+
   /**
-   * The epoch day on which each month from {@link #FIRST_YEAR} starts. A code that is no month has
-   * no days.
+   * For each month from {@link #FIRST_YEAR}: the epoch day before its first, above five bits of its
+   * length. A code that is no month has no days.
    */
-  private static final int[] MONTH_STARTS = new int[MONTH_CODES * YEARS + 1];
+  private static final int[] MONTHS = new int[MONTH_CODES * YEARS];
 
   static {
-    MONTH_STARTS[0] = (int) LocalDate.of(FIRST_YEAR, 1, 1).toEpochDay();
-    for (int i = 0; i < MONTH_CODES * YEARS; i++) {
+    int before = (int) LocalDate.of(FIRST_YEAR, 1, 1).toEpochDay() - 1;
+    for (int i = 0; i < MONTHS.length; i++) {
       int month = i % MONTH_CODES;
       boolean leap = Year.isLeap(FIRST_YEAR + i / MONTH_CODES);
       int days = month >= 1 && month <= 12 ? Month.of(month).length(leap) : 0;
-      MONTH_STARTS[i + 1] = MONTH_STARTS[i] + days;
+      MONTHS[i] = before << 5 | days;
+      before += days;
     }
   }
 
@@ -172,8 +175,8 @@ public final class Dates {
     if (index < 0 || index >= MONTH_CODES * YEARS || day == 0 || !plainIsIso) {
       return NOT_PLAIN;
     }
-    int epochDay = MONTH_STARTS[index] + day - 1;
-    return epochDay < MONTH_STARTS[index + 1] ? pack(Digits.year(written), epochDay) : NOT_PLAIN;
+    int month = MONTHS[index];
+    return day <= (month & 31) ? pack(Digits.year(written), (month >> 5) + day) : NOT_PLAIN;
   }
 
   /**
@@ -181,16 +184,43 @@ public final class Dates {
    * Returns false if any is not plain.
    */
   public boolean inCalendar(long[] written, int count, int shift, long[] halves) {
-    int outside = 0;
     for (int row = 0; row < count; row++) {
-      int index = ((int) written[row] >>> 5) - MONTH_CODES * FIRST_YEAR;
-      int month = index & (MONTH_CODES * YEARS - 1);
-      int dayInMonth = ((int) written[row] & 31) - 1;
-      int epochDay = MONTH_STARTS[month] + dayInMonth;
-      outside |= (month - index) | index | dayInMonth | (MONTH_STARTS[month + 1] - 1 - epochDay);
-      halves[row] = shift == 0 ? epochDay : FIRST_YEAR + month / MONTH_CODES;
+      halves[row] = MONTHS[(int) monthIndex(written[row]) & (MONTHS.length - 1)];
     }
-    return outside >= 0 && plainIsIso;
+    if (!areReal(written, halves, count) || !plainIsIso) {
+      return false;
+    } else if (shift == 0) {
+      addDays(written, halves, count);
+    } else {
+      takeYears(written, halves, count);
+    }
+    return true;
+  }
+
+  // These three are apart from the look-up, and so get vectors.
+  private static boolean areReal(long[] written, long[] months, int count) {
+    long outside = 0;
+    for (int row = 0; row < count; row++) {
+      long day = written[row] & 31;
+      outside |= -(monthIndex(written[row]) >>> MONTH_BITS) | (day - 1) | ((months[row] & 31) - day);
+    }
+    return outside >= 0;
+  }
+
+  private static void addDays(long[] written, long[] months, int count) {
+    for (int row = 0; row < count; row++) {
+      months[row] = (months[row] >> 5) + (written[row] & 31);
+    }
+  }
+
+  private static void takeYears(long[] written, long[] years, int count) {
+    for (int row = 0; row < count; row++) {
+      years[row] = written[row] >>> 9;
+    }
+  }
+
+  private static long monthIndex(long written) {
+    return (written >>> 5) - MONTH_CODES * FIRST_YEAR;
   }
 
   public long parse(Column column, Text text) {
