@@ -161,11 +161,15 @@ final class MapLeases {
     return usualPace.millis((double) weight / Math.max(1, context.slots()));
   }
 
-  /** {@code pendingWeight} is a slot's share of the maps that nobody has. */
+  /**
+   * {@code pendingWeight} is a slot's share of the maps that nobody has. Whoever asks first gets no
+   * more than an even share of all that are unbegun, or it would end long after the others.
+   */
   boolean wantsMore(WorkerState worker, double pendingWeight) {
+    double pending = usualPace.millis(pendingWeight);
+    double most = Math.min(length().shares * pending, pending + millisForAll());
     return measured(worker)
-        && millisInHand(worker, leaseOf(worker))
-            < Math.min(length().millis, length().shares * usualPace.millis(pendingWeight));
+        && millisInHand(worker, leaseOf(worker)) < Math.min(length().millis, most);
   }
 
   /** The maps that would begin only when other peers have run out, or far later than was meant. */
