@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.deskfarm.client.Crew;
 import org.deskfarm.core.store.state.Paths;
@@ -17,6 +18,7 @@ import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.infer.ChunkIndexer;
 import org.deskfarm.engine.input.infer.Ending;
 import org.deskfarm.engine.input.infer.FileSchema;
+import org.deskfarm.engine.input.infer.SiftedTable;
 import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.engine.input.scan.TextEdges;
 import org.deskfarm.format.text.FileKind;
@@ -83,7 +85,7 @@ final class Judges implements AutoCloseable {
     } else if (source.files.get(file) instanceof SourceFile.Rereadable whole) {
       return SourceFault.ifFails(
           () -> {
-            judge(file, Source.ofParquet(whole.origin(), whole.bytes()), new ChunkIndexer());
+            judge(file, Source.ofParquet(whole.origin(), whole.bytes()));
             return true;
           });
     }
@@ -146,7 +148,7 @@ final class Judges implements AutoCloseable {
         1,
         () -> {
           try (text) {
-            judge(file, bytes, text.indexer);
+            judge(file, bytes, text.indexer, text::sifted);
           }
         });
     return text;
@@ -156,12 +158,15 @@ final class Judges implements AutoCloseable {
     for (var file : batch.entrySet()) {
       judge(
           file.getKey(),
-          Source.ofBytes(nameOf(file.getKey()), file.getValue()),
-          new ChunkIndexer());
+          Source.ofBytes(nameOf(file.getKey()), file.getValue()));
     }
   }
 
-  private void judge(int file, Source whole, ChunkIndexer indexer) throws IOException {
+  private void judge(int file, Source whole) throws IOException {
+    judge(file, whole, new ChunkIndexer(), () -> SiftedTable.NONE);
+  }
+
+  private void judge(int file, Source whole, ChunkIndexer indexer, Supplier<SiftedTable> sifted) throws IOException {
     String name = source.files.get(file).name();
     TextOptions reading = readingOf(name);
     var seen = new TextEdges();
@@ -169,7 +174,7 @@ final class Judges implements AutoCloseable {
     try {
       schema =
           FileSchema.judge(
-              source.merging == null ? whole : whole.watchedBy(seen), reading, indexer);
+              source.merging == null ? whole : whole.watchedBy(seen), reading, indexer, sifted);
     } catch (TaskException e) {
       throw new IOException(e.getMessage(), e);
     }

@@ -3,6 +3,8 @@ package org.deskfarm.client.put;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -11,6 +13,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.engine.input.infer.ChunkIndexer;
+import org.deskfarm.engine.input.infer.SiftedTable;
 import org.deskfarm.engine.input.scan.TextEdges;
 import org.deskfarm.format.BulkInputStream;
 import org.deskfarm.format.object.ByteSource;
@@ -28,33 +31,41 @@ import org.jspecify.annotations.Nullable;
  * split the rows into columns and parsed their numbers, so the judge need do neither.
  */
 final class SealedText extends BulkInputStream implements TableSource {
-  /**
-   * A table that ends this near to its chunk's end is given as text, as a file's last row must be.
-   */
+  /** A table that ends this near to its file's end is given as text, as the last row must be. */
   private static final int TEXT_AT_END = TextEdges.BYTES;
 
   /** One chunk's place in the queue. Closing it waits until the judge is done with its memory. */
   static final class Turn implements AutoCloseable {
     private final CountDownLatch read = new CountDownLatch(1);
     private final CompletableFuture<InputStream> body = new CompletableFuture<>();
+    private final long following;
     private int left;
 
-    /** Set before the body is. */
+    // Set before the body is. Tables are found by the chunk's bytes that are left at their starts.
+    private final Map<Integer, SiftedTable> tables = new HashMap<>();
     private @Nullable Chunk chunk;
 
-    private Turn(int length) {
+    private Turn(int length, long following) {
+      this.following = following;
       left = length;
     }
 
     /** Of a chunk that no judge reads. */
     static Turn unread() {
-      var turn = new Turn(0);
+      var turn = new Turn(0, 0);
       turn.read.countDown();
       return turn;
     }
 
     boolean isAwaited() {
       return read.getCount() > 0;
+    }
+
+    /** Is shown the chunk's tables as they are read back. */
+    void sift(Table table, int offset) {
+      if (isAwaited()) {
+        tables.put(left - offset, SiftedTable.of(table));
+      }
     }
 
     void offer(Chunk stored, byte[] key, ByteSource sealed) throws IOException {
@@ -91,8 +102,9 @@ final class SealedText extends BulkInputStream implements TableSource {
   private final boolean isText;
   private final CountDownLatch judged = new CountDownLatch(1);
   private final BlockingQueue<Turn> turns = new LinkedBlockingQueue<>();
-  private Turn current = new Turn(0);
+  private Turn current = new Turn(0, 0);
   private InputStream body = InputStream.nullInputStream();
+  private SiftedTable sifted = SiftedTable.NONE;
   private boolean ended;
   private volatile boolean cutShort;
 
@@ -112,12 +124,12 @@ final class SealedText extends BulkInputStream implements TableSource {
     return indexer.take();
   }
 
-  /** Called for each chunk, in order. */
-  synchronized Turn expect(int length) {
+  /** Called for each chunk, in order. At least so many bytes are {@code following} it. */
+  synchronized Turn expect(int length, long following) {
     if (closed) {
       return Turn.unread();
     }
-    var turn = new Turn(length);
+    var turn = new Turn(length, following);
     turns.add(turn);
     return turn;
   }
@@ -125,7 +137,7 @@ final class SealedText extends BulkInputStream implements TableSource {
   /** {@code whole} is false if the file's text proved to be more than was given. */
   void endOfChunks(boolean whole) {
     cutShort = !whole;
-    expect(0).body.complete(InputStream.nullInputStream());
+    expect(0, 0).body.complete(InputStream.nullInputStream());
   }
 
   @Override
@@ -145,9 +157,17 @@ final class SealedText extends BulkInputStream implements TableSource {
             && body instanceof TableSource tables
             && tables.readTable(
                 into,
-                table -> table.textLength() + TEXT_AT_END <= current.left && wanted.test(table));
-    current.left -= taken ? into.textLength() : 0;
+                table -> table.textLength() + TEXT_AT_END <= current.left + current.following && wanted.test(table));
+    if (taken) {
+      sifted = current.tables.getOrDefault(current.left, SiftedTable.NONE);
+      current.left -= into.textLength();
+    }
     return taken;
+  }
+
+  /** Of the table that was read last. */
+  SiftedTable sifted() {
+    return sifted;
   }
 
   /** No chunk is waited for from now on. */

@@ -12,7 +12,10 @@ import javax.crypto.spec.SecretKeySpec;
  * as fast as SHA-256. It is no defence against someone who seeks a collision.
  */
 public final class QuickDigest {
-  private static final int PIECE_BYTES = 32 << 10;
+  private static final int PIECE_BYTES = 64 << 10;
+
+  /** It keeps no secret, and the shortest key is the quickest. */
+  private static final int KEY_BYTES = 16;
 
   private QuickDigest() {}
 
@@ -22,7 +25,7 @@ public final class QuickDigest {
     if (whole > 0) {
       byte[] before = sha256.digest();
       sha256.update(before);
-      var key = new SecretKeySpec(before, "AES");
+      var key = new SecretKeySpec(before, 0, KEY_BYTES, "AES");
       // Conscrypt copies what isn't in a direct buffer, and all that it is only to authenticate.
       ByteBuffer piece = ByteBuffer.allocateDirect(PIECE_BYTES);
       ByteBuffer sealed = ByteBuffer.allocateDirect(PIECE_BYTES + FrameCipher.TAG_BYTES);

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import javax.crypto.SecretKey;
@@ -57,6 +58,7 @@ public final class SectionReader {
   private int framesPassed;
 
   private IntConsumer readsOn = _ -> {};
+  private Consumer<Table> spelled = _ -> {};
 
   /**
    * Reads {@code section} out of consecutive sections that lie in {@code source}.
@@ -157,6 +159,7 @@ public final class SectionReader {
             workspace.table,
             table -> {
               table.spell(into, offset);
+              spelled.accept(table);
               return true;
             });
       }
@@ -169,6 +172,12 @@ public final class SectionReader {
   /** The listener hears of each part that is read beyond its start, or of {@link #TEXT}. */
   public SectionReader tellingOfParts(IntConsumer listener) {
     readsOn = listener;
+    return this;
+  }
+
+  /** The listener sees each of a group's tables that {@link #read} spells, while it is decoded. */
+  public SectionReader tellingOfTables(Consumer<Table> listener) {
+    spelled = listener;
     return this;
   }
 

@@ -90,7 +90,13 @@ public final class Cut {
    * @throws CorruptionException if the object doesn't hold the bytes that the cutter was given
    */
   public Chunk seal(long id, byte[] key, ObjectBuffer out) throws IOException {
-    return verified(write(id, key, out), key, ByteSource.of(out.bytes()));
+    return seal(id, key, out, ReadBack.Tables.UNSEEN);
+  }
+
+  /** The same, and shows the tables that it reads back. */
+  public Chunk seal(long id, byte[] key, ObjectBuffer out, ReadBack.Tables tables)
+      throws IOException {
+    return verified(write(id, key, out), key, ByteSource.of(out.bytes()), tables);
   }
 
   /** Once it is sealed: whether any of its rows are stored by column. */
@@ -98,10 +104,10 @@ public final class Cut {
     return hasTables;
   }
 
-  /** As the other {@code seal}, to a new file. */
+  /** As the first {@code seal}, to a new file. */
   public Chunk seal(long id, byte[] key, Path file) throws IOException {
     try (var out = FileChannel.open(file, CREATE_NEW, READ, WRITE)) {
-      return verified(write(id, key, out), key, ByteSource.of(out));
+      return verified(write(id, key, out), key, ByteSource.of(out), ReadBack.Tables.UNSEEN);
     }
   }
 
@@ -120,9 +126,9 @@ public final class Cut {
     return writer.finish();
   }
 
-  private Chunk verified(ObjectRef object, byte[] key, ByteSource sealed) throws IOException {
+  private Chunk verified(ObjectRef object, byte[] key, ByteSource sealed, ReadBack.Tables tables) throws IOException {
     ReadBack.require(headChecksum, object, key, HEAD_SECTION, sealed);
-    ReadBack.require(chunk.getChecksum(), object, key, BODY_SECTION, sealed);
+    ReadBack.require(chunk.getChecksum(), object, key, BODY_SECTION, sealed, tables);
     return chunk.toBuilder().setObject(object).build();
   }
 

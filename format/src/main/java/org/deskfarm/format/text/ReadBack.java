@@ -7,6 +7,7 @@ import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.object.SectionReader;
+import org.deskfarm.format.table.Table;
 import org.deskfarm.format.wire.ObjectRef;
 
 /**
@@ -21,17 +22,34 @@ public final class ReadBack {
     void accept(byte[] bytes, int offset, int length) throws IOException;
   }
 
+  /** Sees tables while all their columns are decoded, which spares a second reader that work. */
+  public interface Tables {
+    Tables UNSEEN = (_, _) -> {};
+
+    /** {@code offset} is where its text starts in the section's. */
+    void see(Table table, int offset);
+  }
+
   /** Decodes one section, as any later reader will. */
   public static void decode(ObjectRef object, byte[] key, int section, ByteSource sealed, Text text)
+      throws IOException {
+    decode(object, key, section, sealed, text, Tables.UNSEEN);
+  }
+
+  private static void decode(
+      ObjectRef object, byte[] key, int section, ByteSource sealed, Text text, Tables tables)
       throws IOException {
     try {
       var reader = SectionReader.ofObject(object.getId(), key, section, sealed, object.getSize());
       byte[] frame = new byte[0];
+      int[] offset = {0};
+      reader.tellingOfTables(table -> tables.see(table, offset[0]));
       for (int length = reader.nextLength(); length > 0; length = reader.nextLength()) {
         if (frame.length < length) {
           frame = new byte[Math.max(length, frame.length == 0 ? 0 : ObjectWriter.FRAME_BYTES)];
         }
         text.accept(frame, 0, reader.read(frame, 0));
+        offset[0] += length;
       }
     } catch (DamagedObjectException e) {
       throw (IOException) new CorruptionException("a sealed chunk").initCause(e);
@@ -42,8 +60,14 @@ public final class ReadBack {
   public static void require(
       int checksum, ObjectRef object, byte[] key, int section, ByteSource sealed)
       throws IOException {
+    require(checksum, object, key, section, sealed, Tables.UNSEEN);
+  }
+
+  static void require(
+      int checksum, ObjectRef object, byte[] key, int section, ByteSource sealed, Tables tables)
+      throws IOException {
     var decoded = new CRC32C();
-    decode(object, key, section, sealed, decoded::update);
+    decode(object, key, section, sealed, decoded::update, tables);
     require(checksum, (int) decoded.getValue());
   }
 

@@ -14,7 +14,7 @@ class QuickDigestTest {
 
   @Test
   void everyByteCountsAndNoneBeyondTheLength() throws Exception {
-    for (int length : new int[] {1, 32_767, 32_768, 32_769, 200_000}) {
+    for (int length : new int[] {1, 65_535, 65_536, 65_537, 200_000}) {
       byte[] bytes = new byte[length + 1];
       random.nextBytes(bytes);
       String original = digest(bytes, length);

@@ -118,6 +118,21 @@ final class ColumnSurvey {
     return 0;
   }
 
+  /** Takes a table's prose, or returns false if it might tell more than its count does. */
+  boolean addProse(Prose prose) {
+    boolean counts =
+        declared == null
+            && texts.areMany()
+            && value.dates.knowsStrayWords()
+            && (facts.has(ValueTrait.CODED) || !prose.hasDigits())
+            // Or the order of the fields could decide whether the column is settled.
+            && texts.lead() > prose.others().size();
+    if (counts) {
+      texts.addUnjudged(prose.count());
+    }
+    return counts;
+  }
+
   /** Takes more of values that {@link #add} has weighed, by the sum of their weights. */
   void addAgain(int weight) {
     texts.addUnjudged(weight);
@@ -133,7 +148,7 @@ final class ColumnSurvey {
   }
 
   /** False only of eight or more bytes of ASCII with no digit. */
-  private static boolean mayHaveDigit(Text field) {
+  static boolean mayHaveDigit(Text field) {
     int end = field.offset() + field.length();
     if (field.length() < Long.BYTES) {
       return true;
@@ -157,9 +172,10 @@ final class ColumnSurvey {
     boolean codes =
         declared == null
             && Character.isLetter(first.byteAt(0))
-            && judge.judge(first) == ColumnType.VARCHAR
-            && TextShapes.PLAIN.contains(judge.trait)
-            && TextShapes.weigh(first, judge.trait) == 1;
+            && (texts.knownWeight(first) == 1
+                || (judge.judge(first) == ColumnType.VARCHAR
+                    && TextShapes.PLAIN.contains(judge.trait)
+                    && TextShapes.weigh(first, judge.trait) == 1));
     if (codes) {
       add(first);
       texts.addUnjudged(count - 1);
@@ -168,7 +184,7 @@ final class ColumnSurvey {
   }
 
   /** Takes the numbers of a stored table, or returns false if their text must be judged. */
-  boolean addNumbers(Figures stored, int rows) {
+  boolean addNumbers(Figures stored, int rows, int filled) {
     long high = Sums.largest(stored.values(), rows);
     long low = leastFilled(stored.values(), rows);
     int written = Math.max(stored.scale(), stored.leastDecimals());
@@ -198,21 +214,26 @@ final class ColumnSurvey {
     } else if (range.wholeDigits() > ColumnFacts.DOUBLE_DIGITS) {
       facts.add(ValueTrait.BEYOND_DOUBLE);
     }
-    texts.addOthers(countFilled(stored.values(), rows));
+    texts.addOthers(filled);
     return true;
   }
 
   /** The same for its dates, as {@link Digits#date} gives them. */
-  boolean addDates(long[] written, int rows, Dates calendar) {
+  boolean addDates(long[] written, int rows, int filled, long[] spare) {
+    Dates calendar = value.dates;
     boolean real = declared == null || declared.getType() == ColumnType.DATE;
-    for (int row = 0; row < rows; row++) {
-      real &= written[row] == NOT_PLAIN || calendar.inCalendar(written[row]) != NOT_PLAIN;
+    if (filled == rows) {
+      real &= calendar.arePlain(written, rows, spare);
+    } else {
+      for (int row = 0; row < rows; row++) {
+        real &= written[row] == NOT_PLAIN || calendar.inCalendar(written[row]) != NOT_PLAIN;
+      }
     }
     if (real) {
       see(ColumnType.DATE);
       facts.add(ValueTrait.PLAIN_DATE);
       facts.addDigits(ColumnFacts.SEVERAL);
-      texts.addOthers(countFilled(written, rows));
+      texts.addOthers(filled);
       for (long date : new long[] {leastFilled(written, rows), Sums.largest(written, rows)}) {
         widen(0, Dates.epochDay(calendar.inCalendar(date)) * ValueRange.MICROS_PER_DAY);
       }
@@ -442,14 +463,6 @@ final class ColumnSurvey {
   private static ValueRange union(@Nullable ValueRange range, BigDecimal low, BigDecimal high) {
     var added = new ValueRange(low, high);
     return range == null ? added : range.union(added);
-  }
-
-  private static int countFilled(long[] values, int rows) {
-    int filled = 0;
-    for (int row = 0; row < rows; row++) {
-      filled += values[row] == NOT_PLAIN ? 0 : 1;
-    }
-    return filled;
   }
 
   /** A blank is the least long, so one less than it is the greatest. */

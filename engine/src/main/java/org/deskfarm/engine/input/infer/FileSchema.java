@@ -2,6 +2,7 @@ package org.deskfarm.engine.input.infer;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.function.Supplier;
 import org.apache.commons.io.function.IOSupplier;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.scan.Source;
@@ -39,12 +40,18 @@ public record FileSchema(
   /** The same, for a source that tells the indexer of its chunks. */
   public static FileSchema judge(Source source, TextOptions options, ChunkIndexer indexer)
       throws IOException {
+    return judge(source, options, indexer, () -> SiftedTable.NONE);
+  }
+
+  /** The same, for a source that has {@code sifted} the table that it gave last. */
+  public static FileSchema judge(Source source, TextOptions options, ChunkIndexer indexer, Supplier<SiftedTable> sifted)
+      throws IOException {
     return unlessMalformed(
         () -> {
           Source.Parquet parquet = source.parquet();
           return parquet != null
               ? ParquetSchema.of(source.path(), parquet.bytes())
-              : TextJudge.judge(source, options, indexer);
+              : TextJudge.judge(source, options, indexer, sifted);
         });
   }
 

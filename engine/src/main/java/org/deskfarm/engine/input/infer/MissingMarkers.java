@@ -49,12 +49,29 @@ final class MissingMarkers {
     return letters == 0 || (letters != -1 && Arrays.binarySearch(WORDS, letters) >= 0);
   }
 
-  /** Counts eight bytes at a time those that are no spaces, which settles most free text. */
+  /** True only if it is no {@link #isWord word}, whether or not its quotes are doubled. */
+  static boolean surelyExclude(Text value) {
+    return endsWithDigit(value) || startsTooLong(value) || (!hasQuote(value) && !isWord(value));
+  }
+
+  private static boolean endsWithDigit(Text value) {
+    return !value.isEmpty() && (char) (value.byteAt(value.length() - 1) - '0') <= 9;
+  }
+
+  private static boolean hasQuote(Text value) {
+    boolean found = false;
+    for (int at = 0; at < value.length(); at++) {
+      found |= value.byteAt(at) == '"';
+    }
+    return found;
+  }
+
+  /** Counts by eight the bytes that are no spaces or quotes, which settles most free text. */
   private static boolean startsTooLong(Text value) {
     int count = 0;
     for (int at = 0; at + Long.BYTES <= value.length() && count <= LONGEST; at += Long.BYTES) {
       long word = Words.at(value.bytes(), value.offset() + at);
-      count += Long.BYTES - Long.bitCount(Words.matches(word, Words.repeat(' ')));
+      count += Long.BYTES - Long.bitCount(Words.matches(word & ~Words.repeat(' ' ^ '"'), Words.repeat(' ')));
     }
     return count > LONGEST;
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
@@ -51,6 +52,7 @@ final class TextJudge {
   private final ChunkIndexer indexer;
   private final @Nullable RowNames rowNames;
   private final Text field = new Text();
+  private long[] spare = {};
 
   /** Null if the first rows prove the header, or refute it. */
   private @Nullable HeaderEvidence evidence;
@@ -98,15 +100,15 @@ final class TextJudge {
     }
   }
 
-  static FileSchema judge(Source source, TextOptions options, ChunkIndexer indexer)
+  static FileSchema judge(Source source, TextOptions options, ChunkIndexer indexer, Supplier<SiftedTable> sifted)
       throws IOException {
-    return judge(source, options, true, indexer);
+    return judge(source, options, true, indexer, sifted);
   }
 
   /** Null if the file is malformed. The caller's own reader will say where. */
   static @Nullable FileVerdict verdict(Source source, TextOptions options) throws IOException {
     FileVerdict found =
-        FileSchema.unlessMalformed(() -> judge(source, options, false, new ChunkIndexer()))
+        FileSchema.unlessMalformed(() -> judge(source, options, false, new ChunkIndexer(), () -> SiftedTable.NONE))
             .summary()
             .getVerdict();
     // That holds only for the file's own options.
@@ -114,7 +116,7 @@ final class TextJudge {
   }
 
   private static FileSchema judge(
-      Source source, TextOptions options, boolean findsTypes, ChunkIndexer indexer)
+      Source source, TextOptions options, boolean findsTypes, ChunkIndexer indexer, Supplier<SiftedTable> sifted)
       throws IOException {
     try (var reader = Inference.rows(source.beingJudged(), options)) {
       reader.window.mostRecordBytes =
@@ -126,7 +128,7 @@ final class TextJudge {
       long textLeft = LARGEST_RATIO * (Math.min(source.size(), 1L << 50) + (1 << 20));
       for (TableRows table; (table = reader.nextTable()) != null || reader.next(); ) {
         if (table != null) {
-          judge.add(table);
+          judge.add(table, sifted.get());
           continue;
         }
         judge.addRow();
@@ -165,11 +167,12 @@ final class TextJudge {
     rows++;
   }
 
-  private void add(TableRows table) {
+  private void add(TableRows table, SiftedTable sifted) {
     int count = table.table.rows();
     indexer.add(table, reader.window.nextLine - table.table.lines());
     for (int place = 0; place < surveys.length; place++) {
       if (!surveys[place].isSettled()
+          && !addProse(place, sifted.column(place))
           && !addStored(surveys[place], table.table.column(place), count)) {
         addFields(table, place);
       }
@@ -186,6 +189,16 @@ final class TextJudge {
     rows += count;
   }
 
+  private boolean addProse(int place, @Nullable Prose prose) {
+    if (prose == null || !surveys[place].addProse(prose)) {
+      return false;
+    }
+    for (byte[] other : prose.others()) {
+      var _ = add(place, reader.splitter.value(other, 0, other.length - 1, field));
+    }
+    return true;
+  }
+
   /** Returns false unless the column's stored numbers say all that its text would. */
   private boolean addStored(ColumnSurvey survey, TableColumn stored, int count) {
     if (!stored.hasForm()
@@ -195,17 +208,20 @@ final class TextJudge {
     }
     Figures figures = stored.figures();
     long[] dates = stored.dates();
+    int filled =
+        stored.hasBlanks()
+            ? (int) IntStream.range(0, count).filter(row -> !stored.isBlank(row)).count()
+            : count;
     if (figures == null && dates == null && stored.parts() == 1) {
       Cells first = stored.spellOne(stored.firstFilled());
       return survey.addSerials(
           reader.splitter.value(first.bytes(), first.start(0), first.end(0), new Text()),
-          stored.hasBlanks()
-              ? IntStream.range(0, count).filter(row -> !stored.isBlank(row)).count()
-              : count);
+          filled);
     }
+    spare = spare.length < count ? new long[2 * count] : spare;
     return figures != null
-        ? reader.numbers.readsAsStored(figures, false) && survey.addNumbers(figures, count)
-        : dates != null && survey.addDates(dates, count, reader.dates);
+        ? reader.numbers.readsAsStored(figures, false) && survey.addNumbers(figures, count, filled)
+        : dates != null && survey.addDates(dates, count, filled, spare);
   }
 
   private void addFields(TableRows table, int place) {

@@ -53,15 +53,19 @@ final class TextShapes {
 
   /** Counts the field if it needs no judging, and returns its weight; or else {@link #UNKNOWN}. */
   int addIfKnown(Text field) {
-    int weight = UNKNOWN;
-    long shape = known.length > 0 ? hash(field, false) : 0;
-    if (shape != 0 && known[slot(shape)] == shape) {
-      weight = knownWeights[slot(shape)];
-    } else if (!lookalikes.isEmpty()) {
-      weight = lookalikes.getOrDefault(TypedValue.string(field), UNKNOWN);
-    }
+    int weight = knownWeight(field);
     lead += weight == UNKNOWN ? 0 : weight;
     return weight;
+  }
+
+  int knownWeight(Text field) {
+    long shape = known.length > 0 ? hash(field, false) : 0;
+    if (shape != 0 && known[slot(shape)] == shape) {
+      return knownWeights[slot(shape)];
+    }
+    return lookalikes.isEmpty()
+        ? UNKNOWN
+        : lookalikes.getOrDefault(TypedValue.string(field), UNKNOWN);
   }
 
   /** Counts the {@link #PLAIN} text that the judge has just seen. It uses the judge again. */

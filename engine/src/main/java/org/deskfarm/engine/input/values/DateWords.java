@@ -5,9 +5,10 @@ import java.time.Month;
 import org.deskfarm.api.Text;
 
 /** Finds the names of months and days in text, by their first three letters, in either case. */
-final class DateWords {
+public final class DateWords {
   private static final int MIXER = 0x9e3779b1;
   private static final int LOWER_CASE = 0x202020;
+  private static final int EACH_BYTE = 0x01010101;
   private static final int THREE_BYTES = 0xffffff;
 
   /** Longer than the name of a currency. */
@@ -41,18 +42,18 @@ final class DateWords {
   }
 
   /** Whether it starts with four letters, and not as a month or a day does. */
-  static boolean opensWithOther(Text text) {
+  public static boolean opensWithOther(Text text) {
     if (text.length() < WORD_LETTERS) {
       return false;
     }
-    int first = 0;
-    int outside = 0;
-    for (int at = 0; at < WORD_LETTERS; at++) {
-      int letter = text.bytes()[text.offset() + at] | ' ';
-      outside |= (letter - 'a') | ('z' - letter);
-      first = first << Byte.SIZE | letter;
-    }
-    return outside >= 0 && !isIn(MONTHS, first >>> Byte.SIZE) && !isIn(DAYS, first >>> Byte.SIZE);
+    byte[] bytes = text.bytes();
+    int at = text.offset();
+    int first = bytes[at] << 24 | (bytes[at + 1] & 0xff) << 16 | (bytes[at + 2] & 0xff) << 8 | (bytes[at + 3] & 0xff);
+    int lower = first | EACH_BYTE * ' ';
+    int letters = (lower + EACH_BYTE * (0x80 - 'a')) & ~(lower + EACH_BYTE * (0x7f - 'z')) & ~lower;
+    return (~letters & EACH_BYTE << 7) == 0
+        && !isIn(MONTHS, first >>> Byte.SIZE)
+        && !isIn(DAYS, first >>> Byte.SIZE);
   }
 
   private static int[] table(Enum<?>[] names) {

@@ -184,10 +184,7 @@ public final class Dates {
    * Returns false if any is not plain.
    */
   public boolean inCalendar(long[] written, int count, int shift, long[] halves) {
-    for (int row = 0; row < count; row++) {
-      halves[row] = MONTHS[(int) monthIndex(written[row]) & (MONTHS.length - 1)];
-    }
-    if (!areReal(written, halves, count) || !plainIsIso) {
+    if (!arePlain(written, count, halves)) {
       return false;
     } else if (shift == 0) {
       addDays(written, halves, count);
@@ -195,6 +192,14 @@ public final class Dates {
       takeYears(written, halves, count);
     }
     return true;
+  }
+
+  /** Whether {@link #inCalendar(long)} takes each of them. It writes over {@code months}. */
+  public boolean arePlain(long[] written, int count, long[] months) {
+    for (int row = 0; row < count; row++) {
+      months[row] = MONTHS[(int) monthIndex(written[row]) & (MONTHS.length - 1)];
+    }
+    return plainIsIso && areReal(written, months, count);
   }
 
   // These three are apart from the look-up, and so get vectors.
@@ -315,10 +320,12 @@ public final class Dates {
 
   /** Quick, and true only if it starts with a word that no date starts with. */
   public boolean startsWithStrayWord(Text text) {
-    return !hasWords
-        && !readWhole
-        && (given == null || separator != 0)
-        && DateWords.opensWithOther(text);
+    return knowsStrayWords() && DateWords.opensWithOther(text);
+  }
+
+  /** Whether no date that it reads starts with a word other than a month's or a day's name. */
+  public boolean knowsStrayWords() {
+    return !hasWords && !readWhole && (given == null || separator != 0);
   }
 
   /** Whether some option would make a date of the text, or of what comes before its time. */
