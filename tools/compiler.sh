@@ -29,7 +29,10 @@ choose_compiler() {
       ;;
     # Inlining less makes their loops as fast, and compiled much sooner. Chunks' buffers last, so
     # the collector needn't copy them. See journal/loading-speed.md.
-    put | sync) compiler_options+=(-XX:InlineSmallCode=500 -XX:FreqInlineSize=150 -XX:PretenureSizeThreshold=6m) ;;
+    put | sync)
+      compiler_options+=(-XX:InlineSmallCode=500 -XX:FreqInlineSize=150 -XX:PretenureSizeThreshold=6m)
+      if [[ $OSTYPE == linux* ]]; then compiler_options+=(-XX:+UseTransparentHugePages); fi
+      ;;
     sql | run | stream | job | ls | mv | rm | trash | fsck | status | df)
       compiler_options=(-XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=10)
       ;;

@@ -156,9 +156,7 @@ final class Judges implements AutoCloseable {
 
   private void judge(Map<Integer, byte[]> batch) throws IOException {
     for (var file : batch.entrySet()) {
-      judge(
-          file.getKey(),
-          Source.ofBytes(nameOf(file.getKey()), file.getValue()));
+      judge(file.getKey(), Source.ofBytes(nameOf(file.getKey()), file.getValue()));
     }
   }
 
@@ -166,7 +164,8 @@ final class Judges implements AutoCloseable {
     judge(file, whole, new ChunkIndexer(), () -> SiftedTable.NONE);
   }
 
-  private void judge(int file, Source whole, ChunkIndexer indexer, Supplier<SiftedTable> sifted) throws IOException {
+  private void judge(int file, Source whole, ChunkIndexer indexer, Supplier<SiftedTable> sifted)
+      throws IOException {
     String name = source.files.get(file).name();
     TextOptions reading = readingOf(name);
     var seen = new TextEdges();

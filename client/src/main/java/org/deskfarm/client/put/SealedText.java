@@ -157,7 +157,9 @@ final class SealedText extends BulkInputStream implements TableSource {
             && body instanceof TableSource tables
             && tables.readTable(
                 into,
-                table -> table.textLength() + TEXT_AT_END <= current.left + current.following && wanted.test(table));
+                table ->
+                    table.textLength() + TEXT_AT_END <= current.left + current.following
+                        && wanted.test(table));
     if (taken) {
       sifted = current.tables.getOrDefault(current.left, SiftedTable.NONE);
       current.left -= into.textLength();

@@ -353,7 +353,8 @@ public final class Upload {
       }
       long end = cut.chunk().getOffset() + length;
       long following = place.getUnpacked() ? 0 : Math.max(0, source.files.get(file).size() - end);
-      SealedText.Turn turn = judge == null ? SealedText.Turn.unread() : judge.expect(length, following);
+      SealedText.Turn turn =
+          judge == null ? SealedText.Turn.unread() : judge.expect(length, following);
       if (judge != null && cut.endsFile()) {
         // Now, since this chunk's sender waits for the judge, and others may wait for its memory.
         judge.endOfChunks(true);
@@ -406,7 +407,8 @@ public final class Upload {
     ObjectBuffer buffer = used != null ? used : new ObjectBuffer(length / 3 + 1_024);
     ByteString digest = Lease.digest(cut);
     try (turn) {
-      Chunk chunk = SEALERS.run(() -> cut.seal(lease.newObjectId(), lease.key(), buffer, turn::sift));
+      Chunk chunk =
+          SEALERS.run(() -> cut.seal(lease.newObjectId(), lease.key(), buffer, turn::sift));
       if (cut.hasTables() || !turn.isAwaited()) {
         cut.release();
         turn.offer(chunk, lease.key(), ByteSource.of(buffer.bytes()));

@@ -24,7 +24,8 @@ class SealedTextTest {
   private static final TextOptions NONE = TextOptions.getDefaultInstance();
 
   private static final List<String> WORDS =
-      List.of("roof", "Glass", "caf\u00e9", "market", "Saturday", "legal", "x\" pipe", "a, b", "tow");
+      List.of(
+          "roof", "Glass", "caf\u00e9", "market", "Saturday", "legal", "x\" pipe", "a, b", "tow");
 
   /** Each is no text, or counts as none, though most open with a word. */
   private static final List<String> ODD =

@@ -195,9 +195,7 @@ public final class TableColumn {
     long[] codes = part(0);
     if (distinctTexts == 0) {
       int count = readTexts(entries);
-      MalformedException.unless(
-          Sums.within(codes, rows, 0, count - 1),
-          "a code has no text");
+      MalformedException.unless(Sums.within(codes, rows, 0, count - 1), "a code has no text");
       distinctTexts = count;
     }
     return codes;

@@ -126,7 +126,8 @@ public final class Cut {
     return writer.finish();
   }
 
-  private Chunk verified(ObjectRef object, byte[] key, ByteSource sealed, ReadBack.Tables tables) throws IOException {
+  private Chunk verified(ObjectRef object, byte[] key, ByteSource sealed, ReadBack.Tables tables)
+      throws IOException {
     ReadBack.require(headChecksum, object, key, HEAD_SECTION, sealed);
     ReadBack.require(chunk.getChecksum(), object, key, BODY_SECTION, sealed, tables);
     return chunk.toBuilder().setObject(object).build();

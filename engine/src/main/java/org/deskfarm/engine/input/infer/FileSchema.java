@@ -44,7 +44,8 @@ public record FileSchema(
   }
 
   /** The same, for a source that has {@code sifted} the table that it gave last. */
-  public static FileSchema judge(Source source, TextOptions options, ChunkIndexer indexer, Supplier<SiftedTable> sifted)
+  public static FileSchema judge(
+      Source source, TextOptions options, ChunkIndexer indexer, Supplier<SiftedTable> sifted)
       throws IOException {
     return unlessMalformed(
         () -> {

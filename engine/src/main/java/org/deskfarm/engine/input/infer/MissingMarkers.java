@@ -71,7 +71,9 @@ final class MissingMarkers {
     int count = 0;
     for (int at = 0; at + Long.BYTES <= value.length() && count <= LONGEST; at += Long.BYTES) {
       long word = Words.at(value.bytes(), value.offset() + at);
-      count += Long.BYTES - Long.bitCount(Words.matches(word & ~Words.repeat(' ' ^ '"'), Words.repeat(' ')));
+      count +=
+          Long.BYTES
+              - Long.bitCount(Words.matches(word & ~Words.repeat(' ' ^ '"'), Words.repeat(' ')));
     }
     return count > LONGEST;
   }

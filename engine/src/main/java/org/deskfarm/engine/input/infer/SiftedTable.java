@@ -5,8 +5,9 @@ import org.deskfarm.format.table.TableColumn;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link Prose} of a table's columns. It depends on no other table and no option, so a put finds
- * it on any thread while it reads a chunk back. The file's one judge then needn't unpack that text.
+ * The {@link Prose} of a table's columns. It depends on no other table and no option, so a put
+ * finds it on any thread while it reads a chunk back. The file's one judge then needn't unpack that
+ * text.
  */
 public final class SiftedTable {
   public static final SiftedTable NONE = new SiftedTable(0);

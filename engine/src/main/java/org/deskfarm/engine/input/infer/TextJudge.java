@@ -100,7 +100,8 @@ final class TextJudge {
     }
   }
 
-  static FileSchema judge(Source source, TextOptions options, ChunkIndexer indexer, Supplier<SiftedTable> sifted)
+  static FileSchema judge(
+      Source source, TextOptions options, ChunkIndexer indexer, Supplier<SiftedTable> sifted)
       throws IOException {
     return judge(source, options, true, indexer, sifted);
   }
@@ -108,7 +109,8 @@ final class TextJudge {
   /** Null if the file is malformed. The caller's own reader will say where. */
   static @Nullable FileVerdict verdict(Source source, TextOptions options) throws IOException {
     FileVerdict found =
-        FileSchema.unlessMalformed(() -> judge(source, options, false, new ChunkIndexer(), () -> SiftedTable.NONE))
+        FileSchema.unlessMalformed(
+                () -> judge(source, options, false, new ChunkIndexer(), () -> SiftedTable.NONE))
             .summary()
             .getVerdict();
     // That holds only for the file's own options.
@@ -116,7 +118,11 @@ final class TextJudge {
   }
 
   private static FileSchema judge(
-      Source source, TextOptions options, boolean findsTypes, ChunkIndexer indexer, Supplier<SiftedTable> sifted)
+      Source source,
+      TextOptions options,
+      boolean findsTypes,
+      ChunkIndexer indexer,
+      Supplier<SiftedTable> sifted)
       throws IOException {
     try (var reader = Inference.rows(source.beingJudged(), options)) {
       reader.window.mostRecordBytes =
@@ -215,8 +221,7 @@ final class TextJudge {
     if (figures == null && dates == null && stored.parts() == 1) {
       Cells first = stored.spellOne(stored.firstFilled());
       return survey.addSerials(
-          reader.splitter.value(first.bytes(), first.start(0), first.end(0), new Text()),
-          filled);
+          reader.splitter.value(first.bytes(), first.start(0), first.end(0), new Text()), filled);
     }
     spare = spare.length < count ? new long[2 * count] : spare;
     return figures != null

@@ -48,7 +48,11 @@ public final class DateWords {
     }
     byte[] bytes = text.bytes();
     int at = text.offset();
-    int first = bytes[at] << 24 | (bytes[at + 1] & 0xff) << 16 | (bytes[at + 2] & 0xff) << 8 | (bytes[at + 3] & 0xff);
+    int first =
+        bytes[at] << 24
+            | (bytes[at + 1] & 0xff) << 16
+            | (bytes[at + 2] & 0xff) << 8
+            | (bytes[at + 3] & 0xff);
     int lower = first | EACH_BYTE * ' ';
     int letters = (lower + EACH_BYTE * (0x80 - 'a')) & ~(lower + EACH_BYTE * (0x7f - 'z')) & ~lower;
     return (~letters & EACH_BYTE << 7) == 0

@@ -207,7 +207,8 @@ public final class Dates {
     long outside = 0;
     for (int row = 0; row < count; row++) {
       long day = written[row] & 31;
-      outside |= -(monthIndex(written[row]) >>> MONTH_BITS) | (day - 1) | ((months[row] & 31) - day);
+      outside |=
+          -(monthIndex(written[row]) >>> MONTH_BITS) | (day - 1) | ((months[row] & 31) - day);
     }
     return outside >= 0;
   }

@@ -83,7 +83,7 @@ final class RunningSum {
       recent[(int) newTerms & (RECENT - 1)] = figure;
       newTerms += -(Double.doubleToRawLongBits(figure) & Long.MAX_VALUE) >>> 63;
       double grains = figure * perGrain;
-      if (!(Math.abs(grains - Math.rint(grains)) < 1e-4) && grain != 1 && figure != 0) {
+      if (grain != 1 && !(Math.abs(grains - Math.rint(grains)) < 1e-4) && figure != 0) {
         refine(figure);
       }
     }
