@@ -103,7 +103,7 @@ final class Speculator {
       boolean hedged = ending && !attempt.divisible;
       if ((attempt.replaces != 0 && fewReruns)
           || (hedged && exposedMillis(attempt, now) / 1_000 * departureRate > TOLERATED_RISK)
-          || (hedged && (cloned || attempt.worker.session.late(now) || lingers(attempt, now)))) {
+          || (hedged && (cloned || attempt.worker.session.late(now)))) {
         gain = Math.max(gain, (double) (1 + now - attempt.startedAt));
       }
       if (gain > 0) {
@@ -117,16 +117,6 @@ final class Speculator {
         .limit(Math.max(0, Math.max(LEAST_BACKUPS, budget) - backups))
         .forEach(each -> chosen.add(each.attempt));
     return chosen;
-  }
-
-  /**
-   * A short map that is slow in any stage is on a busy PC or depot, and the rest are idle by now.
-   */
-  private boolean lingers(Attempt attempt, long now) {
-    return !Boolean.getBoolean("deskfarm.trial.noLinger")
-        && !attempt.task.hasRange()
-        && mapsAreShort()
-        && maps.outlasts(now - attempt.startedAt);
   }
 
   private double gainMillis(Attempt attempt, int running, boolean alone, long now) {

@@ -51,12 +51,6 @@ final class TaskDurations {
     return millis / Math.max(1, tasks);
   }
 
-  /** Whether many tasks have finished, and most in less time, with their transfers. */
-  boolean outlasts(long ageMillis) {
-    return tasks >= FINISHED_PER_RUNNING * FEW_ATTEMPTS
-        && ageMillis > Math.max(SLACK_MILLIS, (millis + transferMillis) / tasks);
-  }
-
   /** The time that an attempt has left in its stage, less what a fresh one would need. */
   double gainMillis(Attempt attempt, long taskBytes, boolean cold, boolean alone, long now) {
     double gain = scaledGainMillis(attempt, taskBytes, cold, now);
