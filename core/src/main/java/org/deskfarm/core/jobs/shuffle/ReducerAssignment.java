@@ -200,10 +200,10 @@ final class ReducerAssignment implements Homes {
         idle.attempts.stream()
             .filter(each -> each.job == job.id() && each.stage != Stage.STORING)
             .count();
-    long whole = (laggard.waiting - 1) / laggard.home.slots() - ahead / idle.slots();
-    double waves = whole + 0.5;
+    int whole = (laggard.waiting - 1) / laggard.home.slots();
+    double homeMillis = (whole + 0.5) * reduceMillis + Math.max(0, laggard.delay);
     return laggard.home.session.quiet(context.now())
-        || regathering.beats(laggard.range, waves * reduceMillis + Math.max(0, laggard.delay));
+        || regathering.beats(laggard.range, ahead < idle.slots() ? homeMillis : 0);
   }
 
   private Regathering.Fetch fetchOf(int range) {
