@@ -33,7 +33,9 @@ public final class RenewalQueue {
     List<Acquire> due = new ArrayList<>();
     while (!waiting.isEmpty() && running.size() < 2 * TURNS) {
       Acquire next =
-          waiting.values().stream().min(Comparator.comparing(Acquire::getCopiesLeft)).orElseThrow();
+          waiting.values().stream()
+              .min(Comparator.comparingInt(Acquire::getCopiesLeft))
+              .orElseThrow();
       if (next.getCopiesLeft() > 1 && running.size() >= TURNS) {
         break;
       }

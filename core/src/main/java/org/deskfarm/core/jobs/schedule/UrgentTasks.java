@@ -46,7 +46,7 @@ final class UrgentTasks {
 
   /** How many tasks a slot may have at once, while more lost maps are due than there are slots. */
   int rerunsPerSlot() {
-    return PLAIN || !speculator.mapsAreShort()
+    return (PLAIN || !speculator.mapsAreShort())
         ? 1
         : Math.min(
             MOST_RERUNS_PER_SLOT, 1 + 2 * claims.reruns.size() / Math.max(1, context.slots()));
@@ -60,7 +60,7 @@ final class UrgentTasks {
         .urgent()
         .filter(
             task ->
-                PLAIN || claims.retries.contains(task)
+                (PLAIN || claims.retries.contains(task))
                     ? rebuildLimit.admits(task)
                     : rebuildLimit.admitsRerun(task))
         .filter(task -> wanted.test(task) && isFor(worker, task) && runnable(task))

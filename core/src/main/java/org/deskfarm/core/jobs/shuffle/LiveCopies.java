@@ -1,7 +1,5 @@
 package org.deskfarm.core.jobs.shuffle;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
@@ -21,7 +19,6 @@ import org.deskfarm.format.wire.Winner;
  */
 final class LiveCopies {
   private static final int OBJECTS_PER_TURN = 10_000;
-  private static final int MAPS_PER_REVIEW = 250;
 
   /** If this part of the peers goes in a second, a last copy is often lost before its rescue. */
   private static final double PERILOUS_RATE = 0.005;
@@ -35,7 +32,7 @@ final class LiveCopies {
   private final LoggedJob job;
   private final ObjectLocations store;
   private final int wanted;
-  private final Deque<Winner> unreviewed = new ArrayDeque<>();
+  private boolean stormy;
   private boolean closed;
 
   LiveCopies(Loop loop, LoggedJob job, ObjectLocations store) {
@@ -43,13 +40,7 @@ final class LiveCopies {
     this.job = job;
     this.store = store;
     wanted = job.spec.hasLiveCopies() ? job.spec.getLiveCopies() : Replication.COPIES;
-    inTurns(
-        job.winners.all().toList().iterator(),
-        winner -> {
-          if (!closed && winner.equals(job.winners.of(winner.getTask()))) {
-            entered(winner);
-          }
-        });
+    enterAll();
   }
 
   /**
@@ -61,6 +52,10 @@ final class LiveCopies {
             && winner.getOutput().getChunksCount() <= FEW_CHUNKS
             && !job.spec.hasLiveCopies()
             && store.departureRate() >= PERILOUS_RATE;
+    precious |=
+        stormy
+            && winner.getOutput().getRunsCount() > 0
+            && winner.getTask().getSplitsCount() <= FEW_SPLITS;
     keep(winner, precious ? wanted + 1 : wanted);
   }
 
@@ -69,37 +64,27 @@ final class LiveCopies {
   }
 
   /**
-   * While peers go fast, the runs of a map whose input has no holder get one more copy. To make
-   * them again would take a rebuild, for which every range that has moved would wait.
+   * Once many peers go fast, small maps' runs get one more copy too. Nothing is renewed while a
+   * successor takes over, and in an exodus three copies don't last that long.
    */
   void review() {
-    if (!Boolean.getBoolean("storm.fourth")
-        || job.spec.hasLiveCopies()
-        || store.departureRate() < PERILOUS_RATE) {
-      return;
-    }
-    if (unreviewed.isEmpty()) {
-      unreviewed.addAll(job.winners.maps());
-    }
-    for (int i = 0; i < MAPS_PER_REVIEW && !unreviewed.isEmpty(); i++) {
-      Winner map = unreviewed.remove();
-      if (map.getOutput().getRunsCount() > 0
-          && map.getTask().getSplitsCount() <= FEW_SPLITS
-          && map.equals(job.winners.of(map.getTask()))) {
-        keep(
-            map,
-            map.getTask().getSplitsList().stream().anyMatch(this::hasNoHolder)
-                ? wanted + 1
-                : wanted);
-      }
+    if (!stormy
+        && Boolean.getBoolean("storm.fourth")
+        && !job.spec.hasLiveCopies()
+        && store.departureRate() >= Math.max(PERILOUS_RATE, 1.0 / store.members())) {
+      stormy = true;
+      enterAll();
     }
   }
 
-  private boolean hasNoHolder(int split) {
-    long object = job.splits.likelyObject(split);
-    return job.splits.bytes(split) > 0
-        && store.presentHolders(object).isEmpty()
-        && store.awayHolders(object).stream().noneMatch(store::isAwaited);
+  private void enterAll() {
+    inTurns(
+        job.winners.all().toList().iterator(),
+        winner -> {
+          if (!closed && winner.equals(job.winners.of(winner.getTask()))) {
+            entered(winner);
+          }
+        });
   }
 
   /** The job is over. */

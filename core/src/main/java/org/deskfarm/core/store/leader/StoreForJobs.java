@@ -206,7 +206,9 @@ final class StoreForJobs implements ObjectLocations {
           ? members.isAwaited(peer)
           : all || !member.session.quiet(replicaReports.recorder.loop().now())) {
         Contact contact = member == null ? peer.info.getContact() : member.contact();
-        (small && placer.depots.includes(peer) ? depots : others).add(contact);
+        // The readers of a depot there would starve a new leader.
+        boolean spare = member != null && member.onLeadersMachine;
+        (small && !spare && placer.depots.includes(peer) ? depots : others).add(contact);
       }
     }
     depots.sort(Comparator.comparing(Contact::getName));

@@ -52,17 +52,11 @@ final class RepairTask {
     terms = holders.isEmpty() ? locator.sources(id, reader) : List.of();
   }
 
-  RepairTask(
-      ObjectTable table,
-      Locator locator,
-      long id,
-      Member depot,
-      List<Member> sources,
-      int copiesLeft) {
+  RepairTask(ObjectTable table, Locator locator, long id, Member depot, List<Member> sources) {
     this.table = table;
     this.locator = locator;
     this.id = id;
-    this.copiesLeft = copiesLeft;
+    copiesLeft = sources.size();
     target = depot;
     holders = sources;
     terms = List.of();

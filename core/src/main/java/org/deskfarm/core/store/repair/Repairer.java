@@ -148,8 +148,7 @@ public final class Repairer {
     recipients =
         new Recipients(loop, catalogue, members, locator, placer, shares, underway, reconcilers);
     renewer =
-        new RunRenewer(
-            loop, table, members, locator, placer, demands, recipients, shares, underway, trace);
+        new RunRenewer(loop, table, members, locator, placer, recipients, shares, underway, trace);
     diskLimit = new DiskLimit(catalogue, members, demands, underway);
     seals = new SealChecks(catalogue, locator);
     verifier = new ReplicaVerifier(loop, table, members, seals::orderOnceFound);

@@ -1,13 +1,11 @@
 package org.deskfarm.core.store.repair;
 
-import static org.deskfarm.format.Replication.COPIES;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.core.store.placement.Demands;
 import org.deskfarm.core.store.placement.Locator;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
@@ -38,7 +36,6 @@ final class RunRenewer {
   private final Members members;
   private final Locator locator;
   private final Placer placer;
-  private final Demands demands;
   private final Recipients recipients;
   private final RepairShares shares;
   private final PendingRepairs underway;
@@ -51,7 +48,6 @@ final class RunRenewer {
       Members members,
       Locator locator,
       Placer placer,
-      Demands demands,
       Recipients recipients,
       RepairShares shares,
       PendingRepairs underway,
@@ -61,7 +57,6 @@ final class RunRenewer {
     this.members = members;
     this.locator = locator;
     this.placer = placer;
-    this.demands = demands;
     this.recipients = recipients;
     this.shares = shares;
     this.underway = underway;
@@ -93,25 +88,18 @@ final class RunRenewer {
       return;
     }
     List<Member> sources = sources(id, need);
-    if (!sources.isEmpty() && copiesLeft(id, need, sources) < ordered.copiesLeft) {
+    if (!sources.isEmpty() && sources.size() < ordered.copiesLeft) {
       underway.forget(ordered);
       order(id, need, ordered.target, sources);
     }
   }
 
   private void order(long id, Need need, Member depot, List<Member> sources) {
-    var task = new RepairTask(table, locator, id, depot, sources, copiesLeft(id, need, sources));
-    double millis = need.urgent() ? 1 : shares.renewalMillis(depot, table.size(id));
+    var task = new RepairTask(table, locator, id, depot, sources);
+    double millis = sources.size() == 1 ? 1 : shares.renewalMillis(depot, table.size(id));
     task.order(millis);
     underway.started(task, true, (long) millis);
     trace.ordered(task, need);
-  }
-
-  /** A run that is to have more copies than usual is as close to loss with more. */
-  private int copiesLeft(long id, Need need, List<Member> sources) {
-    return need.urgent()
-        ? 1
-        : Math.max(2, sources.size() + COPIES - Math.max(COPIES, demands.liveCopies(id)));
   }
 
   /** The holders that answer. The one with least to send comes first. */
@@ -156,7 +144,8 @@ final class RunRenewer {
   }
 
   private boolean mayTake(Member depot, long id, Need need) {
-    return placer.couldTake(depot, table.size(id) + depot.renewingBytes)
+    return !depot.onLeadersMachine
+        && placer.couldTake(depot, table.size(id) + depot.renewingBytes)
         && recipients.mayTake(depot, id, need);
   }
 

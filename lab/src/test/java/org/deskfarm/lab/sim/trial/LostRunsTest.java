@@ -92,23 +92,6 @@ class LostRunsTest {
   }
 
   @EverySeed
-  void whilePcsGoFastARunWhoseInputHasNoHolderGetsAFourthCopy(long seed) {
-    reachTheReduce(seed, Code.Kind.STEADY, 20_000);
-    long chunk = scene.office.ledger.names.chunks(Scene.INPUT).getFirst();
-    Winner first =
-        scene.winners(job, false).stream()
-            .filter(each -> each.getTask().getSplits(0) == 0)
-            .findAny()
-            .orElseThrow();
-    long run = Books.objects(first).getFirst();
-
-    scene.office.contents.holders(chunk).forEach(Pc::crash);
-    scene.office.runFor(8_000);
-
-    assertThat(scene.office.contents.holders(run)).filteredOn(Pc::awake).hasSizeGreaterThan(3);
-  }
-
-  @EverySeed
   void aJobThatWaitsForSleepersDoesNotWaitForPcsThatCrashedWhileSuspected(long seed) {
     holderWaitMillis = 120_000;
     reachTheReduce(seed, Code.Kind.STEADY, 20_000);
