@@ -342,9 +342,6 @@ public final class BulkStream implements Closeable {
    * ends must call this before the bulk of the bytes.
    */
   public void narrow() {
-    if (Boolean.getBoolean("storm.wide")) {
-      return;
-    }
     change(() -> maySend -= window - NARROW_WINDOW_BYTES);
     window = NARROW_WINDOW_BYTES;
   }

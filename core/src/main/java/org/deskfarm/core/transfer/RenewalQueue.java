@@ -16,7 +16,7 @@ import org.deskfarm.format.wire.Acquire;
  */
 public final class RenewalQueue {
   /** Last copies have as many turns again, so that they never wait for others to end. */
-  public static final int TURNS = Integer.getInteger("storm.turns", 4);
+  public static final int TURNS = 8;
 
   private final Map<Long, Acquire> waiting = new LinkedHashMap<>();
   private final Set<Long> running = new HashSet<>();

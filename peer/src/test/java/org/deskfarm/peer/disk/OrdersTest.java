@@ -135,7 +135,7 @@ class OrdersTest extends OfficeTest {
   void renewalsOutlastTheirSessionAndALastCopyPassesThemAll() throws Exception {
     open("aaaa");
     List<Sample> samples = new ArrayList<>();
-    for (int i = 0; i < 12; i++) {
+    for (int i = 0; i < 20; i++) {
       samples.add(Sample.of(1000));
       office.putOnFirstThree(samples.getLast());
     }

@@ -21,9 +21,6 @@ final class RebuildLimit {
   /** Any fewer would leave the cores idle while the job waits for its last maps. */
   private static final double STORMY_RATE = 0.01;
 
-  /** Kept from reruns, which only the ranges that have moved wait for. */
-  private static final int RESERVED_PART = 4;
-
   private static final int LEAST_REBUILDS = 8;
 
   /** Maps that are made to rebuild are small, so a few splits tell. */
@@ -35,7 +32,6 @@ final class RebuildLimit {
   private final Map<TaskName, Boolean> known = new HashMap<>();
 
   private long room = Long.MAX_VALUE;
-  private long reserved;
 
   RebuildLimit(IntPredicate hasNoHolder) {
     this.hasNoHolder = hasNoHolder;
@@ -52,7 +48,6 @@ final class RebuildLimit {
             LEAST_REBUILDS,
             Math.round(
                 slots / (1 + SLOTS_PER_REBUILD_AND_RATE * Math.min(departureRate, STORMY_RATE))));
-    reserved = room / RESERVED_PART;
     for (Attempt attempt : attempts) {
       if (attempt.stage == Stage.FETCHING && !attempt.reported) {
         started(attempt.task);
@@ -70,10 +65,6 @@ final class RebuildLimit {
 
   boolean admits(TaskName task) {
     return hasRoom() || !known.computeIfAbsent(task, this::rebuilds);
-  }
-
-  boolean admitsRerun(TaskName task) {
-    return room > reserved || !known.computeIfAbsent(task, this::rebuilds);
   }
 
   boolean rebuilds(TaskName task) {

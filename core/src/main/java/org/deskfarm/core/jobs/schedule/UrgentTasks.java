@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * The reruns and retries of one job, which go ahead of its other tasks: when, and on which peer.
  */
 final class UrgentTasks {
-  private static final boolean PLAIN = Boolean.getBoolean("storm.plainReruns");
   private static final long STILL_REBUILD_MILLIS = 5_000;
 
   private static final int MOST_RERUNS_PER_SLOT = 4;
@@ -46,7 +45,7 @@ final class UrgentTasks {
 
   /** How many tasks a slot may have at once, while more lost maps are due than there are slots. */
   int rerunsPerSlot() {
-    return (PLAIN || !speculator.mapsAreShort())
+    return !speculator.mapsAreShort()
         ? 1
         : Math.min(
             MOST_RERUNS_PER_SLOT, 1 + 2 * claims.reruns.size() / Math.max(1, context.slots()));
@@ -58,11 +57,7 @@ final class UrgentTasks {
     }
     return claims
         .urgent()
-        .filter(
-            task ->
-                (PLAIN || claims.retries.contains(task))
-                    ? rebuildLimit.admits(task)
-                    : rebuildLimit.admitsRerun(task))
+        .filter(rebuildLimit::admits)
         .filter(task -> wanted.test(task) && isFor(worker, task) && runnable(task))
         .findFirst()
         .orElse(null);

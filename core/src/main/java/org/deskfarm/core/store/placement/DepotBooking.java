@@ -347,7 +347,7 @@ public final class DepotBooking {
     List<Optional<Entry>> entries = new ArrayList<>();
     floor.depots.forEach(depot -> entries.add(entry(depot, 1 + entries.size() / 2)));
     boolean asOneSwitch = hasTooFewOffItsLargestSwitch(takers);
-    boolean declustered = Boolean.getBoolean("storm.alwaysStagger") || all.peersGoFast();
+    boolean declustered = all.peersGoFast();
     boolean same =
         entries.equals(floor.entries)
             && asOneSwitch == floor.asOneSwitch

@@ -1,6 +1,5 @@
 package org.deskfarm.core.store.repair;
 
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

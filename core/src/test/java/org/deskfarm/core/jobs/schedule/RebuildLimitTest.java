@@ -38,17 +38,6 @@ class RebuildLimitTest {
   }
 
   @Test
-  void rerunsLeaveRoomForMapsThatEveryRangeWaitsFor() {
-    limit.review(List.of(), 125, 0.05);
-    for (int split = 0; limit.admitsRerun(map(split)); split++) {
-      limit.started(map(split));
-    }
-
-    assertThat(limit.admits(map(99))).isTrue();
-    assertThat(limit.admitsRerun(map(HELD))).isTrue();
-  }
-
-  @Test
   void aCalmOfficeMayRebuildInEverySlot() {
     limit.review(rebuilding, 25, 0);
 
