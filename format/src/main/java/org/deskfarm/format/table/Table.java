@@ -223,12 +223,10 @@ public final class Table {
   }
 
   private int rowOn(long line, int from) {
-    int row = from;
-    while (row < rows && linesBefore(row) < line) {
-      row++;
-    }
-    MalformedException.unless(
-        row < rows && linesBefore(row) == line, "no row starts on a line that is dead");
+    // It lies no further back than the table has inner lines, and those are few as a rule.
+    int least = Math.clamp(line - (lines - rows), from, rows);
+    int row = Arrays.binarySearch(lineOffsets(), least, Math.clamp(line + 1, least, rows), line);
+    MalformedException.unless(row >= 0, "no row starts on a line that is dead");
     return row;
   }
 
@@ -282,8 +280,12 @@ public final class Table {
 
   /** How many of the table's lines come before a row. */
   public long linesBefore(int row) {
+    return lineOffsets()[Objects.checkIndex(row, rows)];
+  }
+
+  private long[] lineOffsets() {
     if (!hasLineOffsets) {
-      lineOffsets = new long[rows];
+      lineOffsets = lineOffsets.length < rows ? new long[rows + rows / 8] : lineOffsets;
       ColumnCodec.read(parts == null ? innerLines : fetch(parts, INNER_LINES), rows, lineOffsets);
       long line = 0;
       for (int i = 0; i < rows; i++) {
@@ -294,7 +296,7 @@ public final class Table {
       fillHoles(lineOffsets);
       hasLineOffsets = true;
     }
-    return lineOffsets[row];
+    return lineOffsets;
   }
 
   /** Writes the rows as they were: {@link #textLength} bytes. */

@@ -140,6 +140,7 @@ public enum FileKind {
   }
 
   /** Those whose signatures this first byte doesn't rule out. */
+  @SuppressWarnings("JdkObsolete") // Only hitEnd tells whether more input could match.
   private static List<FileKind> startingWith(char first) {
     return BY_FIRST_BYTE.computeIfAbsent(
         first,

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.TextOptions;
@@ -45,7 +46,12 @@ public final class OptionsInForce {
     if (own.getNumberColumnsCount() == 0) {
       options.addAllNumberColumns(reader.getNumberColumnsList());
     }
-    options.clearNullWords().addAllNullWords(OptionMerge.of(reader, own).getNullWordsList());
+    options
+        .clearNullWords()
+        .addAllNullWords(
+            Stream.concat(reader.getNullWordsList().stream(), own.getNullWordsList().stream())
+                .distinct()
+                .toList());
     if (own.getFirstYear() == 0) {
       options.setFirstYear(reader.getFirstYear());
     }

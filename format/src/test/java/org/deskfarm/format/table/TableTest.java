@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.deskfarm.format.declared.DeadLines;
 import org.deskfarm.format.scan.Digits;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -65,6 +67,25 @@ class TableTest {
     assertThat(table.column(3).part(1)).startsWith(0, 1, 2);
     assertThat(table.column(4).part(4)).startsWith(0, 1, 2);
     assertThat(table.column(5).layout()).isNotNull();
+  }
+
+  @Test
+  void deadRowsAreFoundByTheirLinesAmongRowsOfSeveral() {
+    var random = new Random(1);
+    for (int trial = 0; trial < 200; trial++) {
+      int[] inner = random.ints(ROWS, -random.nextInt(20), 3).map(n -> Math.max(0, n)).toArray();
+      int taken = roundTrip(rows(i -> i + ",\"a" + "\nb".repeat(inner[i]) + "\""));
+      table.load(writer.size(), taken);
+      List<Long> dead = new ArrayList<>();
+      List<Long> live = new ArrayList<>();
+      long line = 7;
+      for (int row = 0; row < ROWS; line += 1 + inner[row++]) {
+        var _ = random.nextInt(4) == 0 ? dead.add(line) : live.add((long) row);
+      }
+      table.leaveOut(new DeadLines(DeadLines.pack(dead.stream().mapToLong(n -> n).toArray())), 7);
+      assertThat(Arrays.stream(table.column(0).part(0), 0, table.rows()))
+          .containsExactlyInAnyOrderElementsOf(live);
+    }
   }
 
   private static long @Nullable [] numbers(TableColumn column) {
