@@ -36,7 +36,7 @@ final class ReducePlanner {
   private static final double PLAINLY_SLOW = 2;
 
   /** A peer that is slower than this may yet have to give its next range up. */
-  private static final double SLOWISH = Boolean.getBoolean("deskfarm.queueAll") ? 99 : 1.1;
+  private static final double SLOWISH = 1.1;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -227,7 +227,19 @@ final class ReducePlanner {
           case AHEAD -> areQueued() && keepsPace(worker) ? homes.own(worker) : null;
           case URGENT -> null;
         };
+    if (range == null
+        && search == TaskChooser.Search.ANYWHERE
+        && !costs.isCold(worker)
+        && mayHelp(worker, lullMillis)) {
+      range = rivals.toTakeOver(worker, late -> isQuickToCopy(late, worker));
+    }
     return range == null ? null : Tasks.reduce(range);
+  }
+
+  private boolean isQuickToCopy(int range, WorkerState worker) {
+    return costs.near(worker, Tasks.reduce(range))
+        || 1000 * crossings.seconds((double) (importingBytes + sizes.bytes(range)))
+            <= usualMillis();
   }
 
   /** A home has its running reduce to finish, and will then be as slow with the next. */

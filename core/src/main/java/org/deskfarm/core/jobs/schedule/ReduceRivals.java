@@ -5,18 +5,22 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
+import java.util.function.IntPredicate;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.shuffle.Homes;
 import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.Stage;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Settles which of a range's two homes reduces it. The leader can't see which has all its pieces,
  * so one that is idle joins in if the other has not got going, and whichever begins first keeps it.
+ * A peer that has no range left copies one that both homes would be late with.
  */
 final class ReduceRivals {
   /** An attempt that is older has said so if it is computing. */
@@ -25,6 +29,11 @@ final class ReduceRivals {
   /** A reduce that needs this many times as long yet as a whole usual one is worth a race. */
   private static final double BEATEN = 1.5;
 
+  /** To copy a range and reduce it takes about this many usual reduces. */
+  private static final double COPIED = 2.2;
+
+  private static final int MOST_ATTEMPTS = 3;
+
   private final LoggedJob job;
   private final SchedulerContext context;
   private final Homes homes;
@@ -32,6 +41,9 @@ final class ReduceRivals {
 
   /** By range, as of the last review and the orders since. */
   private final Map<Integer, List<Attempt>> reduces = new HashMap<>();
+
+  /** The ranges that a third peer could finish sooner, the latest first. */
+  private final List<Integer> late = new ArrayList<>();
 
   ReduceRivals(LoggedJob job, SchedulerContext context, Homes homes, DoubleSupplier usualMillis) {
     this.job = job;
@@ -42,12 +54,65 @@ final class ReduceRivals {
 
   void review(Collection<Attempt> attempts) {
     reduces.clear();
+    late.clear();
     attempts.forEach(this::started);
+    Map<Integer, Double> ends = new TreeMap<>();
+    reduces.forEach(
+        (range, rivals) -> {
+          double end = rivals.stream().mapToDouble(this::millisToEnd).min().orElse(0);
+          if (rivals.size() < MOST_ATTEMPTS
+              && Double.isFinite(end)
+              && end > COPIED * usualMillis.getAsDouble()) {
+            ends.put(range, -end);
+          }
+        });
+    ends.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .forEach(each -> late.add(each.getKey()));
+  }
+
+  /** Infinite for one that has long been fetching, and so may lack a run that is lost. */
+  private double millisToEnd(Attempt attempt) {
+    long now = context.now();
+    double usual = usualMillis.getAsDouble();
+    return switch (attempt.stage) {
+      case FETCHING -> now - attempt.startedAt > COPIED * usual ? Double.POSITIVE_INFINITY : 0;
+      case QUEUED ->
+          usual
+              + attempt.worker.attempts.stream()
+                      .filter(
+                          each ->
+                              each.stage == Stage.COMPUTING
+                                  || (each.stage == Stage.QUEUED && each.id < attempt.id))
+                      .mapToDouble(each -> each.millisLeft(usual, now))
+                      .sum()
+                  / attempt.worker.slots();
+      case COMPUTING -> attempt.millisLeft(usual, now);
+      case STORING, UNRECOGNIZED -> 0;
+    };
+  }
+
+  /** A range that is whole on some peer, and that this idle one would still finish sooner. */
+  @Nullable Integer toTakeOver(WorkerState idle, IntPredicate inReach) {
+    if (job.spec.getNoReduceBackups()) {
+      return null;
+    }
+    for (int range : late) {
+      if (job.winners.open(Tasks.reduce(range))
+          && homes.claimed(range)
+          && reduces.getOrDefault(range, List.of()).stream()
+              .noneMatch(rival -> rival.reported || rival.worker.equals(idle))
+          && inReach.test(range)) {
+        return range;
+      }
+    }
+    return null;
   }
 
   void started(Attempt attempt) {
-    if (homes.areDoubled() && attempt.task.hasRange()) {
+    if (homes.areDoubled() && attempt.task.hasRange() && !job.shuffle.isMerge(attempt.task)) {
       reduces.computeIfAbsent(attempt.task.getRange(), _ -> new ArrayList<>()).add(attempt);
+      late.remove((Integer) attempt.task.getRange());
     }
   }
 

@@ -39,8 +39,6 @@ final class HomeMover {
   /** Balancing looks at every range, so it rests a millisecond for so many. */
   private static final int RANGES_PER_MILLI = 4;
 
-  private static final boolean OLD = Boolean.getBoolean("deskfarm.queueAll");
-
   private final LoggedJob job;
   private final SchedulerContext context;
   private final Bands bands;
@@ -114,8 +112,7 @@ final class HomeMover {
         peers.put(describe(worker, band, meanBytes, outlook), worker);
       }
     }
-    double rate =
-        mapped < 1 || OLD ? HomeTable.GATHERED_BYTES_PER_MILLI : HomeTable.PORT_BYTES_PER_MILLI;
+    double rate = mapped < 1 ? HomeTable.GATHERED_BYTES_PER_MILLI : HomeTable.PORT_BYTES_PER_MILLI;
     double gathering = Math.max(0, meanBytes / rate - outlook.slackMillis());
     Set<WorkerState> changed = new LinkedHashSet<>();
     for (HomeBalance.Move move :
@@ -178,10 +175,7 @@ final class HomeMover {
 
   /** How long a reduce of this job will have computed in all, by its progress. 0 if not known. */
   private double foreseenMillis(Attempt attempt) {
-    return !OLD
-            && attempt.job == job.id()
-            && attempt.task.hasRange()
-            && attempt.stage == Stage.COMPUTING
+    return attempt.job == job.id() && attempt.task.hasRange() && attempt.stage == Stage.COMPUTING
         ? attempt.rate.running(1, context.now()).expectedMillis()
         : 0;
   }

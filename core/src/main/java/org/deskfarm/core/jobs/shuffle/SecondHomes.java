@@ -15,6 +15,7 @@ import org.deskfarm.core.jobs.layout.RangeSizes;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.Stage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * being made again. See journal/second-homes.md.
  */
 final class SecondHomes {
-  private static final boolean OFF = Boolean.getBoolean("deskfarm.oneHome");
-
   /** Before that, a range that loses its home has time to be gathered again. */
   private static final double FROM_MAPPED = 0.9;
 
@@ -72,8 +71,7 @@ final class SecondHomes {
     double mapped = job.winners.mapped();
     slowness = outlook.slowness();
     wanted =
-        !OFF
-            && (wanted || context.now() - departedAt < RECENT_MILLIS)
+        (wanted || context.now() - departedAt < RECENT_MILLIS)
             && rate >= LEAST_RATE
             && rate * context.workers().size() >= LEAST_DEPARTURES
             && mapped >= FROM_MAPPED
@@ -90,13 +88,24 @@ final class SecondHomes {
     if (wanted && job.winners.open(Tasks.reduce(range)) && !table.at(worker).contains(range)) {
       table.homesOf(range).stream()
           .filter(home -> !home.session.quiet(context.now()))
-          .min(Comparator.comparingDouble(slowness))
+          .min(
+              Comparator.comparing((WorkerState home) -> !hasWhole(home, range))
+                  .thenComparingDouble(slowness))
           .ifPresent(
               home -> {
                 table.addCopy(worker, range, home);
                 table.tell(worker);
               });
     }
+  }
+
+  private boolean hasWhole(WorkerState home, int range) {
+    return home.attempts.stream()
+        .anyMatch(
+            each ->
+                each.job == job.id()
+                    && each.task.equals(Tasks.reduce(range))
+                    && each.stage != Stage.FETCHING);
   }
 
   /** A home's ranges share their second home, so that fewer pairs of departures lose any. */
