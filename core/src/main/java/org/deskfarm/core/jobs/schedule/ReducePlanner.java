@@ -132,7 +132,7 @@ final class ReducePlanner {
     if (rivals.isOvertaken(attempt)) {
       return true;
     }
-    return (attempt.ahead || homes.areDoubled())
+    return (attempt.ahead || homes.handOver())
         && attempt.task.hasRange()
         && attempt.stage == Stage.QUEUED
         && speculator.reduces.count() > 0
@@ -152,18 +152,6 @@ final class ReducePlanner {
         && lullMillis < COLD_MILLIS
         && usualMillis() < COLD_MILLIS
         && (!coldWorkersPay || worker.attempts.size() >= worker.slots());
-  }
-
-  /** A slow or cold home leaves its ranges to their other homes. */
-  private @Nullable Integer own(WorkerState worker, long lullMillis) {
-    if (!homes.areDoubled()) {
-      return homes.own(worker);
-    }
-    if (!mayHelp(worker, lullMillis)) {
-      return null;
-    }
-    Integer range = homes.own(worker);
-    return range == null && !costs.isCold(worker) ? rivals.toJoin(worker) : range;
   }
 
   private boolean keepsPace(WorkerState home) {
@@ -212,7 +200,7 @@ final class ReducePlanner {
     boolean slow = Math.max(speculator.reduces.meanMillis(), lullMillis) > SLOW_TASK_MILLIS;
     Integer range =
         switch (search) {
-          case LOCAL -> own(worker, lullMillis);
+          case LOCAL -> homes.own(worker);
           // A peer that has just come on duty would take longer over a range than its home.
           case ANYWHERE ->
               (worker.coldAmongOthers() && !slow && costs.warmerIdle(worker, true))

@@ -18,17 +18,10 @@ import org.deskfarm.format.wire.Stage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Settles which of a range's two homes reduces it. The leader can't see which has all its pieces,
- * so one that is idle joins in if the other has not got going, and whichever begins first keeps it.
- * A peer that has no range left copies one that both homes would be late with.
+ * In a storm, finds the ranges that an idle peer would finish sooner than those that have them. A
+ * peer's ranges all become whole with the same last run, and then wait for one slot.
  */
 final class ReduceRivals {
-  /** An attempt that is older has said so if it is computing. */
-  private static final long REPORTED_MILLIS = 700;
-
-  /** A reduce that needs this many times as long yet as a whole usual one is worth a race. */
-  private static final double BEATEN = 1.5;
-
   /** To copy a range and reduce it takes about this many usual reduces. */
   private static final double COPIED = 2.2;
 
@@ -110,30 +103,10 @@ final class ReduceRivals {
   }
 
   void started(Attempt attempt) {
-    if (homes.areDoubled() && attempt.task.hasRange() && !job.shuffle.isMerge(attempt.task)) {
+    if (attempt.task.hasRange() && homes.handOver() && !job.shuffle.isMerge(attempt.task)) {
       reduces.computeIfAbsent(attempt.task.getRange(), _ -> new ArrayList<>()).add(attempt);
       late.remove((Integer) attempt.task.getRange());
     }
-  }
-
-  /** A range of this idle home's that another peer is slow to reduce. */
-  @Nullable Integer toJoin(WorkerState idle) {
-    if (job.spec.getNoReduceBackups()) {
-      return null;
-    }
-    for (int range : homes.rangesOf(idle)) {
-      List<Attempt> rivals = reduces.getOrDefault(range, List.of());
-      if (rivals.size() == 1 && homes.claimed(range) && !homes.contested(range)) {
-        Attempt rival = rivals.getFirst();
-        if (!rival.worker.equals(idle)
-            && rival.worker.attempts.contains(rival)
-            && job.winners.open(rival.task)
-            && isSlow(rival)) {
-          return range;
-        }
-      }
-    }
-    return null;
   }
 
   /** Whether it still waits for a slot, while a rival is well under way. */
@@ -148,15 +121,9 @@ final class ReduceRivals {
                         && !isSlow(rival));
   }
 
-  private boolean isSlow(Attempt attempt) {
+  private boolean isSlow(Attempt computing) {
     long now = context.now();
     double usual = usualMillis.getAsDouble();
-    return attempt.worker.session.quiet(now)
-        || switch (attempt.stage) {
-          case FETCHING -> now - attempt.startedAt > REPORTED_MILLIS;
-          case QUEUED -> true;
-          case COMPUTING -> attempt.millisLeft(usual, now) > BEATEN * usual;
-          case STORING, UNRECOGNIZED -> false;
-        };
+    return computing.worker.session.quiet(now) || computing.millisLeft(usual, now) > COPIED * usual;
   }
 }

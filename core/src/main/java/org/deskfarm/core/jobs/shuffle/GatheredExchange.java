@@ -122,7 +122,7 @@ final class GatheredExchange implements RunExchange {
   @Override
   public void reducing(Attempt reduce) {
     if (!job.shuffle.isMerge(reduce.task)) {
-      assignment.seconds.reducing(reduce.worker, reduce.task.getRange());
+      assignment.handovers.reducing(reduce.worker, reduce.task.getRange());
       gathers(reduce.worker, reduce.task.getRange());
     }
   }
@@ -196,7 +196,6 @@ final class GatheredExchange implements RunExchange {
   @Override
   public void holderLeft(Session peer) {
     depots.left(peer);
-    assignment.seconds.peerLeft();
     losses.peerLeft(peer, context.now());
   }
 

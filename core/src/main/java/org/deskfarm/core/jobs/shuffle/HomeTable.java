@@ -1,7 +1,5 @@
 package org.deskfarm.core.jobs.shuffle;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -56,9 +54,6 @@ final class HomeTable {
 
   /** The ranges that get several homes, with an attempt on each, and how many. */
   private final Map<Integer, Integer> replicated = new HashMap<>();
-
-  /** By home, where it is to copy its new ranges from, until it has been told. */
-  private final Map<WorkerState, List<RangeSource>> sources = new HashMap<>();
 
   private boolean stale = true;
 
@@ -180,16 +175,12 @@ final class HomeTable {
     return homes.computeIfAbsent(home, _ -> new TreeSet<>()).add(range);
   }
 
-  /** The same, for a range that it is to copy from another home. */
-  void addCopy(WorkerState home, int range, WorkerState source) {
+  /** Gives the range one more home, which copies it from {@code source}. */
+  void copy(int range, WorkerState source, WorkerState home) {
     add(home, range);
-    sources
-        .computeIfAbsent(home, _ -> new ArrayList<>())
-        .add(
-            RangeSource.newBuilder()
-                .setRange(range)
-                .setHome(source.session.info().getContact())
-                .build());
+    var from = RangeSource.newBuilder().setRange(range).setHome(source.session.info().getContact());
+    home.order(JobOrder.newBuilder().setGather(gather(home).addSources(from)));
+    tell(home);
   }
 
   /** Looks at every home. */
@@ -198,19 +189,6 @@ final class HomeTable {
         .filter(home -> home.getValue().contains(range))
         .map(Map.Entry::getKey)
         .toList();
-  }
-
-  /** By range, how many of its homes answer, or may be on their way to this leader. */
-  int[] answeringHomes() {
-    int[] counts = new int[job.shuffle.ranges().count()];
-    homes.forEach(
-        (home, ranges) -> {
-          if (!home.session.quiet(context.now())) {
-            ranges.forEach(range -> counts[range]++);
-          }
-        });
-    inherited.values().forEach(ranges -> ranges.forEach(range -> counts[range]++));
-    return counts;
   }
 
   boolean evict(WorkerState worker) {
@@ -280,12 +258,13 @@ final class HomeTable {
   }
 
   private void order(WorkerState worker) {
-    var gather =
-        Gather.newBuilder()
-            .setJob(job.id())
-            .addAllRanges(at(worker))
-            .addAllBands(job.shuffle.bands())
-            .addAllSources(requireNonNullElse(sources.remove(worker), List.of()));
-    worker.order(JobOrder.newBuilder().setGather(gather));
+    worker.order(JobOrder.newBuilder().setGather(gather(worker)));
+  }
+
+  private Gather.Builder gather(WorkerState worker) {
+    return Gather.newBuilder()
+        .setJob(job.id())
+        .addAllRanges(at(worker))
+        .addAllBands(job.shuffle.bands());
   }
 }

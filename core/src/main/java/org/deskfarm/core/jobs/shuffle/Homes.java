@@ -1,6 +1,5 @@
 package org.deskfarm.core.jobs.shuffle;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -59,11 +58,8 @@ public interface Homes {
 
   boolean isHome(WorkerState worker);
 
-  /** Whether ranges have second homes just now, since peers keep leaving. */
-  boolean areDoubled();
-
-  /** Those that it gathers, claimed or not. */
-  Collection<Integer> rangesOf(WorkerState worker);
+  /** Whether a peer that takes another's range copies it from there, as in a storm. */
+  boolean handOver();
 
   /** The range that this peer should reduce next, of those that it has gathered. */
   @Nullable Integer own(WorkerState worker);

@@ -1,7 +1,6 @@
 package org.deskfarm.core.jobs.shuffle;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -48,7 +47,7 @@ final class ReducerAssignment implements Homes {
   private final HomeTable table;
   private final HomeSettler settler;
   private final HomeMover mover;
-  final SecondHomes seconds;
+  final Handovers handovers;
   private final Regathering regathering;
   private final BooleanSupplier mayGather;
   private final Map<Integer, Integer> claims = new HashMap<>();
@@ -73,7 +72,7 @@ final class ReducerAssignment implements Homes {
     this.table = table;
     this.mayGather = mayGather;
     settler = new HomeSettler(job, context, bands, sizes, table);
-    seconds = new SecondHomes(job, context, bands, sizes, table);
+    handovers = new Handovers(job, context, sizes, table);
     regathering = new Regathering(context::now, this::fetchOf);
     mover = new HomeMover(job, context, bands, sizes, table, regathering, this::claimed);
   }
@@ -92,9 +91,7 @@ final class ReducerAssignment implements Homes {
     if (job.winners.mapped() > 0 && mayGather.getAsBoolean()) {
       Set<WorkerState> workers = new LinkedHashSet<>(outlook.onDuty());
       settler.settle(outlook, workers);
-      seconds.review(outlook);
-      // A range that moves leaves its pieces behind.
-      if (!filling && !seconds.areWanted()) {
+      if (!filling) {
         mover.balance(workers, outlook);
       }
     }
@@ -135,13 +132,8 @@ final class ReducerAssignment implements Homes {
   }
 
   @Override
-  public boolean areDoubled() {
-    return seconds.areWanted();
-  }
-
-  @Override
-  public Collection<Integer> rangesOf(WorkerState worker) {
-    return table.at(worker);
+  public boolean handOver() {
+    return handovers.areMade();
   }
 
   /** The largest range that waits for this peer. Those that a merge waits for go first. */
