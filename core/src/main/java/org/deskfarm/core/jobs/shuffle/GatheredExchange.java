@@ -230,7 +230,6 @@ final class GatheredExchange implements RunExchange {
       losses.restart(now);
     }
     losses.review(now);
-    liveCopies.review();
     baseWait.review(now);
   }
 
