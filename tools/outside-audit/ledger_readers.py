@@ -95,5 +95,7 @@ class Readers:
         self.ledger.judge("a restored table", restored.out, self.snapshots[name], restored)
         self.ledger.judge_order()
         self.client.call("rm", "-r", "--purge", f"{self.top}/copies")
+        if self.client.recoveries:
+            self.client.must("admin", "recover", "--discard-unnamed")
         self.client.check("table: in the end nothing remains of erased rows", wait_until(
             120, lambda: not self.client.call("table", "erasures", self.ledger.path).status), "not after 120 s")
