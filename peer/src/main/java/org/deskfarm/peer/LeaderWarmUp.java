@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.engine.process.Platform;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,16 @@ public final class LeaderWarmUp {
   private static final String CLASSES = "leader.classes";
   private static final String CACHE_PROPERTY = "deskfarm.aot";
   private static final String ON_PROPERTY = "deskfarm.leader.warm";
+
+  private static final List<String> REPLAY =
+      List.of(
+          "-XX:+AOTReplayTraining",
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:+AOTCompileEagerly",
+          // Or what the short training didn't optimise would wait for five large jobs.
+          "-XX:Tier0ProfileDelayFactor=1",
+          "-XX:Tier2ProfileDelayFactor=20",
+          "-D" + ON_PROPERTY + "=true");
 
   /** Their initialisers start no thread, and load no library that a peer doesn't. */
   private static final List<String> PACKAGES =
@@ -53,13 +65,9 @@ public final class LeaderWarmUp {
     Files.write(
         cache.resolveSibling(CLASSES),
         initialised.stream().filter(name -> PACKAGES.stream().anyMatch(name::startsWith)).toList());
-    Files.write(
-        cache.resolveSibling(OPTIONS),
-        List.of(
-            "-XX:+AOTReplayTraining",
-            "-XX:+UnlockExperimentalVMOptions",
-            "-XX:+AOTCompileEagerly",
-            "-D" + ON_PROPERTY + "=true"));
+    List<String> options = new ArrayList<>(REPLAY);
+    options.addAll(Platform.CURRENT.yieldingCompilerFlags());
+    Files.write(cache.resolveSibling(OPTIONS), options);
   }
 
   /** For a JVM that starts from this cache. */
