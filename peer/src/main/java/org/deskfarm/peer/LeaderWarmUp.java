@@ -4,11 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.engine.process.Platform;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,9 +63,7 @@ public final class LeaderWarmUp {
     Files.write(
         cache.resolveSibling(CLASSES),
         initialised.stream().filter(name -> PACKAGES.stream().anyMatch(name::startsWith)).toList());
-    List<String> options = new ArrayList<>(REPLAY);
-    options.addAll(Platform.CURRENT.yieldingCompilerFlags());
-    Files.write(cache.resolveSibling(OPTIONS), options);
+    Files.write(cache.resolveSibling(OPTIONS), REPLAY);
   }
 
   /** For a JVM that starts from this cache. */

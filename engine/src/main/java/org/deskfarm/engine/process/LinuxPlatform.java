@@ -27,10 +27,6 @@ import org.deskfarm.format.object.ExtentFiles;
 
 /** Reads /proc, and calls the C library. */
 final class LinuxPlatform implements Platform {
-  /** Java's priorities do nothing here without this policy. Its warning is about raising them. */
-  private static final List<String> PRIORITIES_COUNT =
-      List.of("-XX:ThreadPriorityPolicy=1", "-XX:-PrintWarnings");
-
   private static final int READ_ONLY_CLOSE_ON_EXEC = 0x80000;
   private static final int FADV_WILLNEED = 3;
   private static final int FADV_DONTNEED = 4;
@@ -149,18 +145,13 @@ final class LinuxPlatform implements Platform {
 
   @Override
   public List<String> threadPriorityFlags() {
-    List<String> flags = new ArrayList<>(PRIORITIES_COUNT);
+    // Java's priorities do nothing here without this policy. Its warning is about raising them.
+    List<String> flags =
+        new ArrayList<>(List.of("-XX:ThreadPriorityPolicy=1", "-XX:-PrintWarnings"));
     for (int priority = Thread.MIN_PRIORITY; priority <= Thread.MAX_PRIORITY; priority++) {
       int nice = priority == Thread.MIN_PRIORITY ? 19 : 10;
       flags.add("-XX:JavaPriority" + priority + "_To_OSPriority=" + nice);
     }
-    return flags;
-  }
-
-  @Override
-  public List<String> yieldingCompilerFlags() {
-    List<String> flags = new ArrayList<>(PRIORITIES_COUNT);
-    flags.add("-XX:CompilerThreadPriority=10");
     return flags;
   }
 

@@ -95,11 +95,6 @@ public interface Platform {
    */
   List<String> threadPriorityFlags();
 
-  /** For a JVM at the usual priority: flags that make its compilers give way to its threads. */
-  default List<String> yieldingCompilerFlags() {
-    return List.of();
-  }
-
   /** The standard input of a process that is about to be started. */
   InputPipe pipeInto(ProcessBuilder reader) throws IOException;
 

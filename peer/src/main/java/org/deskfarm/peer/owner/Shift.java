@@ -69,10 +69,6 @@ public final class Shift {
         command.addAll(LeaderWarmUp.options(Path.of(fitting)));
       }
     }
-    if (duty != Duty.WORK) {
-      // Under root, that policy would give its threads the usual priority again.
-      command.add("-XX:ThreadPriorityPolicy=0");
-    }
     // Libraries unpack their native code there. Windows can't delete it while it is loaded, and in
     // a shared folder a job could swap it.
     Path temporary = folder.resolve("temporary");
