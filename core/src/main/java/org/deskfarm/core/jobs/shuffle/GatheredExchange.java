@@ -230,6 +230,7 @@ final class GatheredExchange implements RunExchange {
       losses.restart(now);
     }
     losses.review(now);
+    liveCopies.review();
     baseWait.review(now);
   }
 

@@ -14,9 +14,8 @@ import org.deskfarm.format.wire.Winner;
  * Tells repair which objects a running job's finished tasks wrote, so that it replaces a holder as
  * soon as that stops answering. Stored files can wait for theirs to return, and a job can't.
  *
- * <p>A fourth copy is off by default. It spares most reruns when many PCs go in the same second, so
- * it suits costly maps, but it costs a calm job about a tenth, and a storm as much
- * (journal/renewal.md and renewing-ahead.md).
+ * <p>In calm weather a fourth copy is off by default. It spares most reruns when many PCs go in the
+ * same second, so it suits costly maps, but it costs a calm job about a tenth (journal/renewal.md).
  */
 final class LiveCopies {
   private static final int OBJECTS_PER_TURN = 10_000;
@@ -24,12 +23,16 @@ final class LiveCopies {
   /** If this part of the peers goes in a second, a last copy is often lost before its rescue. */
   private static final double PERILOUS_RATE = 0.005;
 
+  /** A larger map costs much to run again whatever its input, and its runs cost much to copy. */
+  private static final int FEW_SPLITS = 4;
+
   private static final int FEW_CHUNKS = 4;
 
   private final Loop loop;
   private final LoggedJob job;
   private final ObjectLocations store;
   private final int wanted;
+  private boolean stormy;
   private boolean closed;
 
   LiveCopies(Loop loop, LoggedJob job, ObjectLocations store) {
@@ -37,13 +40,7 @@ final class LiveCopies {
     this.job = job;
     this.store = store;
     wanted = job.spec.hasLiveCopies() ? job.spec.getLiveCopies() : Replication.COPIES;
-    inTurns(
-        job.winners.all().toList().iterator(),
-        winner -> {
-          if (!closed && winner.equals(job.winners.of(winner.getTask()))) {
-            entered(winner);
-          }
-        });
+    enterAll();
   }
 
   /**
@@ -55,11 +52,39 @@ final class LiveCopies {
             && winner.getOutput().getChunksCount() <= FEW_CHUNKS
             && !job.spec.hasLiveCopies()
             && store.departureRate() >= PERILOUS_RATE;
+    precious |=
+        stormy
+            && winner.getOutput().getRunsCount() > 0
+            && winner.getTask().getSplitsCount() <= FEW_SPLITS;
     keep(winner, precious ? wanted + 1 : wanted);
   }
 
   void ousted(Winner winner) {
     keep(winner, 0);
+  }
+
+  /**
+   * Once many peers go fast, small maps' runs get one more copy too. Nothing is renewed while a
+   * successor takes over, and in an exodus three copies don't last that long. It costs a storm
+   * about a tenth (journal/renewing-ahead.md).
+   */
+  void review() {
+    if (!stormy
+        && !job.spec.hasLiveCopies()
+        && store.departureRate() >= Math.max(PERILOUS_RATE, 1.0 / store.members())) {
+      stormy = true;
+      enterAll();
+    }
+  }
+
+  private void enterAll() {
+    inTurns(
+        job.winners.all().toList().iterator(),
+        winner -> {
+          if (!closed && winner.equals(job.winners.of(winner.getTask()))) {
+            entered(winner);
+          }
+        });
   }
 
   /** The job is over. */
