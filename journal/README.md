@@ -135,7 +135,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [Depots list their runs, in place of the leader's feed](depots-list-runs.md)
 - [Holders that replace each other in a storm](healing-shelves.md): it won in the model, and stalled a real job
 - [Short tails](short-tails.md): homes by measured pace, and when reduces start
-- [Second homes](second-homes.md): in a storm a range is copied from its home, and not gathered afresh
+- [Second homes](second-homes.md): tried in storms, and removed; ranges are still copied from their homes
 - [Rebuilding from the first blocks that arrive](rebuild-race.md)
 - [One real storm, second by second](a-real-storm.md)
 - [Renewing ahead of a slow leader](renewing-ahead.md): the queue moves to the depots

@@ -21,7 +21,7 @@ So the leader now logs each job's milestones, and for one run the client printed
 
 ## The options
 
-None was built.
+None of these was built.
 
 | Option | What it could save |
 |---|---|
@@ -29,3 +29,14 @@ None was built.
 | Tag each part as it wins, under a number that is logged when the reduces begin | 0.25 s. A part that is made again would need its tags again |
 | Answer before the second round | 0.3 s. It is what lets a recovery tell a commit from one that failed, so it stays |
 | Start maps before the layout | 0.3 s, but a run's sections are its ranges |
+
+## Tidying up after the answer
+
+At the commit the leader told every peer to forget the job, and ordered 27,000 copies of runs deleted, all ahead of the second round of tags. Both now wait for that round, for half a second at most.
+
+| Seconds, on the Fleet | Before, four calm jobs | After, eight |
+|---|---|---|
+| The client's time less the job's own | 1.3 to 1.6 | 1.0 to 1.4 |
+| From the commit to the end of that round | 0.17 to 0.71, in three other jobs | 0.19 to 0.29 |
+
+The machines were others, and slower. On the Office, where this took 1 s, it has not been timed. The first round still takes 0.26 to 0.55 s, with its two records.

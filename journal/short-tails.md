@@ -76,6 +76,23 @@ Before them each slot stands idle for 1.3 to 2.1 s, while the last maps fetch th
 
 That is fitted to a bed whose cores are all of a kind. A PC whose cores are really half as fast is underrated until it has reduced. A task's CPU time would tell the two apart, but attempts don't report it.
 
+## A slow PC's second range
+
+In a calm job on the real Fleet, the last reduces were the second ones of slow machines. Each had been queued behind its first at the start, where balancing could not move it, though the first's progress showed within a second that it would be late.
+
+Now a PC that is 1.1 times as slow as most has its next reduce queued only 0.3 s before its last should end. A running reduce's progress counts in its PC's pace, and once the maps are done a range is taken to move at a port's speed.
+
+| From the last map to the last reduce, s | Before | After |
+|---|---|---|
+| The model with uneven machines, three draws | 4.8, 4.6, 5.2 | 4.7, 4.7, 4.5 |
+| Its backups | 20, 12, 20 | 6, 10, 9 |
+| The same, with reduces twice as long | 7.5, 7.4, 7.8 | 7.9, 7.4, 7.4 |
+| The real Fleet: the second and third jobs after each start | 8.3, 7.0 | 7.5, 6.7; 8.4, 9.1 |
+
+**No gain in time has been shown,** only fewer backups in the model. Those real machines were more uneven than the last. Their reduces took 1.7 s at the median, and the job ended with first reduces of 4.2 to 5.4 s, or with moved ranges whose fetching slowed the machines that took them.
+
+**Starting reduces during the last stores was not built.** In four real jobs the last map ended its computing only 0.1 to 0.4 s before the last store. Slots idled for 1.3 to 3.3 s, but they waited for a few maps that were slow to fetch or to compute.
+
 ## When reduces start
 
 They could start before the last map if each zone had two bands, mapped in turn, so that the first is reduced while the second is mapped. Every split is then read once more. **By the roofline that can't pay, so it was not built.**
