@@ -105,7 +105,7 @@ final class ReduceRivals {
   void started(Attempt attempt) {
     if (attempt.task.hasRange() && homes.handOver() && !job.shuffle.isMerge(attempt.task)) {
       reduces.computeIfAbsent(attempt.task.getRange(), _ -> new ArrayList<>()).add(attempt);
-      late.remove((Integer) attempt.task.getRange());
+      late.removeIf(range -> range == attempt.task.getRange());
     }
   }
 
