@@ -82,3 +82,21 @@ A night's commits wrote **1.15%** of the table on average, and 1.99% on the nigh
 We suspect the price of opening each of the 60 or more small parts that the nights leave, which would fade in a larger table. That isn't shown: no larger one was aged.
 
 The shuffle grew by half for 3% of the rows. By reading, a layer of corrections made the combiner pause, and the pause ran on into compacted chunks. It no longer pauses on clustered input. The nights weren't run again.
+
+### Why an aged table was slow
+
+It wasn't the opening of small parts, but their first rows. A file's first 256 kB were stored as text, and its reader spelled out the next 256 too, to be sure of the file's kind and its head. That was half of a night's part.
+Now the first frame ends after 65 rows, and `Head.isSettledBy` tells the reader when nothing that follows could change its view. Any small file gains: see [direct queries](direct-queries.md#what-stands-in-the-way).
+
+Each row is one ageing on four cores of a busy machine, with medians of 11 or 15 runs in turn. The first is the run above, whose peers had three slots and not one.
+
+| After 30 nights, over a fresh table | Scan: seconds | Its CPU | Risk job: seconds | Its CPU |
+|---|--:|--:|--:|--:|
+| 1 GB, before | +63% | +48% | +27% | +23% |
+| With the short first frame, and the combiner that doesn't pause | +14% | +18% | +19% | +11% |
+| And dead rows found by bisection; twice, on the same table | +12%, +5% | +15%, +21% | | |
+| The same at 3 GB | +23% | +17% | +14% | +13% |
+
+**It still misses 10%, and a larger table doesn't cure that,** as we had guessed it would. The bisection shows no gain here; its loop had 2% of the profile.
+In that profile, 4% more rows are decoded since they are dead, 3% goes on the column of line ends, which tells a dead line's row where notes have line breaks, 4% on opening more splits, and 4% on tables that are spelled out as text, probably where a slice ends.
+Vectors of row numbers would save the line ends, but are a new format. A larger `--share` would leave fewer dead rows, and write more. At 3 GB a night wrote 1.15% on average, and 1.99% at most.

@@ -101,7 +101,7 @@ So the record costs no CPU that these runs can show, and about 40 ms of waiting 
 
 ## What stands in the way
 
-- The aim was 25 ms on the cluster. The daily table takes 21, and the other 28, from 26 to 32. The peers' 12 have no one large part: messages, the log, the task's folders, and what twelve idle peers spend anyway.
+- The aim was 25 ms on the cluster, and the daily table takes 21. The other took 28 in the runs above. Later, after 30 s of load on quiet cores, in turn, it took 24.5, 27.3 and 23.4; and 19.6, 22.0 and 20.6 once [only a file's head was text](clustering.md#why-an-aged-table-was-slow). The workers' part fell from 13.4 to 10.1. The peers' 11 have no one large part: messages, the log, the task's folders, and what twelve idle peers spend anyway.
 - The gateway's 16 to 20 ms are mostly DuckDB's planning, of which one gateway does one at a time.
 - A command starts with no description, so it lists every file. So does a client's first query after each change.
 - A query that reads over 2,000 files is a job, and still pays for each.

@@ -40,6 +40,8 @@ It is for inner joins with a small side of 32 bands or more. A left join would g
 
 **A sort stays at about 2.2.** It must write the same text as the copy, and shuffle and sort besides. No function has over 7% of its profile.
 
+A later profile has the sort at about a quarter, finding each row's range at a tenth and the shuffle at a tenth; the rest is the copy's own work. Six more quiet runs gave 2.0 to 2.4. Keys of 32 bits would make the sort cheaper, but only a table's ranges could vouch for them, and that wasn't tried.
+
 **Small files stay a cliff.** Each file has a key, a header and a verdict of its own. A worker spends about 0.2 ms on it, spread over opening its pack, telling its kind and reading its header.
 The peers spend 0.1 ms, mostly the leader in deriving keys for the listing and for the orders. Twice the single file's time would leave 6 µs of CPU for each.
 Only a pack that is one split could come near, and a pack's files may have different readers. That isn't built. The cure today is `CREATE TABLE ... AS`, or a `sync` into a table.
