@@ -115,7 +115,7 @@ Parts share that queue, and reduces ran again in the storms that had the ration,
 
 ## What to try next
 
-None of this has been built.
+[What came of these](renewing-ahead.md): the first was not built, and the ration of third copies has gone.
 
 | Design | Why |
 |---|---|

@@ -42,6 +42,6 @@ The disks are 98% busy while maps run, so renewing runs cost 15 s to save one ma
 
 Parts are always copied at two. Runs are while more than one PC in 50 has gone within 10 s, which a real exodus doesn't reach, and a squeezed one does at once.
 
-For runs that is slack, bought at about a tenth of a storm's time on the bed above. It does save a map whose last two holders go together (`LostRunsTest`), and we expect it to matter where rescues queue, as on 1,000 peers. There third copies [kept last ones waiting](a-real-storm.md), so they are now made a few at a time.
+For runs that is slack, bought at about a tenth of a storm's time on the bed above. It does save a map whose last two holders go together (`LostRunsTest`), and we expect it to matter where rescues queue, as on 1,000 peers. There third copies [kept last ones waiting](a-real-storm.md), so depots now [rank them](renewing-ahead.md).
 
 Still to try: one set of holders for all the chunks of a part, so that far fewer sets can be lost.

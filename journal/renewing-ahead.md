@@ -30,17 +30,18 @@ Making repair cheaper would have gained little, since other work filled the thre
 ## What was built
 
 - **No window.** `RunRenewer` orders a copy as soon as it is due, from the holder with least to send, to the shorter of two depots' queues. A departure orders its last copies without waiting for a tick. A depot may have 200 MB on order, and twice that for last copies.
-- **The depot ranks and paces.** `RenewalQueue` runs four copies at once within repair's share of the port, and four more last copies at full speed. If a queued run loses another holder, the leader repeats the order with its new rank and sources.
+- **The depot ranks and paces.** `RenewalQueue` runs eight copies at once within repair's share of the port, and eight more last copies at full speed. If a queued run loses another holder, the leader repeats the order with its new rank and sources.
 - **The queue outlasts the leader.** A successor rescues last copies among depots whose disks it has yet to check. In the real trace that check had stopped all copying for 4 s.
 - **Depots are declustered while peers go fast.** With fixed pairs, a depot that goes leaves up to 200 MB of last copies on its partner. Each writer now pairs the depots in its own way, so they lie on a dozen.
 - **A leased map whose input is down to one holder begins next** (`ScarceMaps`). Splits had long been dealt scarcest first, but leases then put them behind up to 10 s of other maps.
-- **A racer whose holder goes carries on from the block's next holder.** It had dropped out, and the fifth to do so ended the race.
+- **A racer whose holder goes carries on from the block's next holder.** It had dropped out, and the fifth to do so made the reader ask the leader again.
+- **Small runs get a fourth copy** once a PC goes in each second, and one in 200. [That was decided twice](#the-fourth-copy).
 
 Large runs and parts keep to the leader's budgets, since they need its knowledge of the uplinks.
 
 ## In the model
 
-The Fleet in the full-size simulator, through storms 1 to 18 with a span of 23 s. In the last nine the leader is also killed at 16 s. All ran side by side on 32 quiet cores, at f65090c9, where depots were declustered from the start or never.
+The Fleet in the full-size simulator, through storms 1 to 18 with a span of 23 s. In the last nine the leader is also killed at 16 s. All ran side by side on 32 quiet cores, at 9598ac5a before its rebase. Depots there had four turns, and were declustered from the start or never.
 One storm moves by 4 s with any change, and by 10 if it loses another leader, so the mean is good to about 1.3 s.
 
 | | Seconds: mean, worst | Maps run again: mean, worst | Storms over 3% | Seconds that first maps spent rebuilding |
@@ -55,5 +56,67 @@ One storm moves by 4 s with any change, and by 10 if it loses another leader, so
 | with declustered depots | 55.0, 66 | 173, 480 | 4 | 269 |
 | **with declustered depots and no fourth copy** | **53.0, 66** | **169, 519** | **4** | 257 |
 
-A fourth copy of every run was played in four storms. It halved the reruns again, but moved 35 GB more, and three of the four took 1 to 6 s longer.
 The storms that are still over 3% all lose their leader, most of them during the exodus.
+
+## On real peers
+
+Storm 2 ran once for each build, on the same 1,000 peers, whose calm job took 23 to 30 s. Each build also had others' changes to leases, homes and successors, so no figure can be laid to one change.
+A storm's span follows the calm time, so its leaders fall differently in each.
+
+| Build | Changes of leader | Seconds | Maps done at | Maps run again | Repair, GB |
+|---|---|---|---|---|---|
+| The three before this design, on quicker machines | 2, 2, 1 | 85, 80, 86 | 41, 39, 49 | 850, 1,106, 960 | 88, 83, 81 |
+| A. Four turns, no fourth copy | 1, in the exodus | 83.6 | 48 | **897** | 94 |
+| B. Always declustered, no rules for reruns, wide windows for races | 0 | 55.5 | 28 | 184 | 69 |
+| C. Eight turns, a fourth copy where input has no holder, no second homes | 0 | **46.9** | 29 | 88 | 67 |
+| D. Eight turns, a fourth copy of all, other options for the leader's compiler | 2, one by a kill | 77.5 | 49 | 122 | 128 |
+
+**Under a living leader renewal now keeps up.** Through the exodus it made 500 to 840 copies a second with four turns, and 970 to 1,200 with eight, where it had made 310 to 440.
+When the leader of A fell, with 27% of the peers gone, 32 runs were out of reach. At that point of the earlier trace over 100 were, and B had 1 and C 3.
+The model had found eight turns no better than four. Real copies wait for busy threads and syncs, which it lacks.
+
+**A successor does not.** In A the first tick came 4.3 s after the election, and the next two took 3.6 and 2.5 s. The depots had emptied their queues by then, and 1,100 more runs went out of reach.
+Its loop ran for 12 to 30% of each second and was queued for a core for most of the rest, while the fleet was 30% idle. Its machine had two cores for its own compilers and handshakes, and for nine other peers, one of them a depot.
+
+| Option | Verdict |
+|---|---|
+| No renewals to the leader's machine, and readers told of other holders first | Built, and in D. It can't help before the first tick |
+| Raise the priority of the leader's threads | Not built. It needs a right that an installed peer lacks, and that its tasks would inherit. And Linux shares a machine among sessions first, so a thread's priority counts only within its peer |
+| Standing orders, which a depot carries out when it loses its leader | Not built. They would use those idle cores, and cost nothing while the leader lives. This is what to try next |
+
+### The fourth copy
+
+The first rule gave one only to runs whose input had no holder, and looked through all winners again and again for them. It showed no gain in the model, and went.
+A fourth copy of all small runs was then played in 36 storms, half of them with the leader killed.
+
+| | Seconds: mean, worst | Maps run again: mean, worst | Storms over 3% |
+|---|---|---|---|
+| Three copies | 56.4, 77 | 228, 750 | 14 |
+| Four | 63.4, 83 | 112, 409 | 5 |
+| Three, with no rules for reruns | 56.9, 86 | 230, 773 | 15 |
+
+On that we removed it. Run D came in minutes later, and we put it back: with two leaders lost it took no longer than A, and a seventh as many maps ran again.
+The model's successor is far quicker than the real one, and its reruns cheaper. **This rests on one real run against one,** and D's trace was not read. A storm that keeps its leader probably pays 7 s for it; `--live-copies 3` turns it off.
+
+### The rules for reruns
+
+The reserve of rebuilds for first maps went. With scarce maps first, at most two of those were under way at any moment of B and C, where storm 2 had had 15.
+Queuing up to four reruns on a slot stays, though the model shows no gain. Under the successor of A it kept 390 under way on 128 slots, at two ticks a second.
+
+### Rebuilds are fewer, and no quicker
+
+| Races that ended with their chunk | How many | Seconds | Waiting for the first 256 kB | For the rest | Decoding, or queued for a core | Sources that failed |
+|---|---|---|---|---|---|---|
+| A | 76 | 4.4 | 0.6 | 2.4 | 1.4 | 3.2 |
+| B, with windows of 2 MB in place of 512 kB | 16 | 4.0 | 1.3 | 1.0 | 1.7 | 2.5 |
+
+These are means. The wider window only moved the wait, and went. A race is 210 MB through one busy machine, and the quickest took 1.3 s. A third of A's races ended early, some at once with up to 12 dead sources, probably from a lagging leader's recipes.
+Whole rebuilds, with such restarts, still took up to 10 s in B and C, and the ranges that had moved waited for them.
+
+## What stands in the way
+
+The target is 29 s. The best real storm took 46.9, and one that loses its leader about 80.
+
+1. **A successor gets a fifth of a core,** just when it has most to do. That is worth 25 to 30 s.
+2. **Reduces take 18 to 27 s after the maps,** against 8 to 10 in a calm job.
+3. **The cores.** Peers spent 14 to 16 CPU s/GB in the storms that kept their leader, and 5 to 6 in calm jobs.

@@ -86,7 +86,8 @@ abstract class SubmitCommand extends Subcommand {
       names = "--live-copies",
       paramLabel = "N",
       description =
-          "Keep this many copies of finished tasks' output on PCs that answer: 2 to 4. Default: 3.")
+          "Keep this many copies of finished tasks' output on PCs that answer: 2 to 4. Default: 3,"
+              + " and 4 for small outputs in a storm.")
   private @Nullable Integer liveCopies;
 
   @Option(

@@ -2,6 +2,7 @@ package org.deskfarm.lab.sim.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.format.wire.Winner;
 
@@ -13,6 +14,7 @@ class LostRunsTest {
   private static final long NOTICE_MILLIS = 8_000;
 
   private long holderWaitMillis;
+  private int pcs = 20;
   private Scene scene;
   private long job;
   private Winner map;
@@ -92,6 +94,27 @@ class LostRunsTest {
   }
 
   @EverySeed
+  void runsGetAFourthCopyInAStormButNotForAFewDepartures(long seed) {
+    pcs = 32;
+    reachTheReduce(seed, Code.Kind.STEADY, 20_000);
+    long run = Books.objects(map).getFirst();
+    List<Pc> others = new ArrayList<>(scene.office.pcs);
+    others.removeAll(holders);
+    scene.running().forEach(attempt -> others.remove(attempt.pc));
+    scene.office.history.seating().getSeatsList().stream()
+        .map(seat -> scene.office.named(seat.getName()))
+        .forEach(others::remove);
+
+    others.subList(0, 3).forEach(Pc::crash);
+    scene.office.runFor(3_000);
+    assertThat(scene.office.contents.holders(run)).hasSize(3);
+
+    others.subList(3, 11).forEach(Pc::crash);
+    scene.office.runFor(5_000);
+    assertThat(scene.office.contents.holders(run)).filteredOn(Pc::awake).hasSize(4);
+  }
+
+  @EverySeed
   void aJobThatWaitsForSleepersDoesNotWaitForPcsThatCrashedWhileSuspected(long seed) {
     holderWaitMillis = 120_000;
     reachTheReduce(seed, Code.Kind.STEADY, 20_000);
@@ -107,7 +130,7 @@ class LostRunsTest {
   }
 
   private void reachTheReduce(long seed, Code.Kind kind, long taskMillis) {
-    scene = new Scene(seed, 20);
+    scene = new Scene(seed, pcs);
     scene.office.runFor(60_000);
     job = scene.submit(scene.job(kind, taskMillis, 1).setHolderWaitMillis(holderWaitMillis));
     Pc home = awaitReducer();
