@@ -65,7 +65,7 @@ And once runs were renewed promptly, almost none was lost after the exodus. A ra
 
 The tail was longer with two. Balancing rested, so slow machines kept their ranges, with reduces of 4 to 11 s and others queued behind.
 
-All three runs showed something else. **One band ends 10 s or more after the other,** since each waits for its own last rerun, and the earlier floor's warm peers then stand idle. Two ranges that did cross the trunk took 2.5 and 2.9 s, fetched and reduced.
+All three runs showed something else. **One band ends 7 s or more after the other,** since each waits for its own last rerun, and the earlier floor's warm peers then stand idle. Two ranges that did cross the trunk took 2.5 and 2.9 s, fetched and reduced.
 
 ## What stayed
 
