@@ -312,3 +312,8 @@ A change to repair shifted the simulator's random draws, and two tests of `job e
 
 **The questions, written before the run:** which settings make Spark quickest at this size, and what does it wait for? Which of the designs for storms gain on 1,000 real peers?
 The model and one machine have both misjudged storms. The same machines then give this release's final figures beside 0.5.0, with 40 more for Load.
+
+## The Office, with the code that ships
+
+**The question, written before the run:** renewal, leases, successors and the job's end have all changed since 4,000 peers last ran, no draft has met a storm there, and 0.5.0 had one calm run.
+Does the release hold at that size, and how much quicker is it?
