@@ -185,6 +185,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 
 - [A worker's fixed and cold costs](task-overheads.md)
 - [Who sorts](who-sorts.md): a shuffle whose maps only deal was built, and lost
+- [Idle slots, lost vectors and a quicker judge](last-cycles.md), and the last figures on one machine
 - [Simulations as jobs that last](simulations.md)
 - [Vendors' programs](vendors-programs.md): caps on tasks, and kept files
 - [Storing CSV by column](tables.md)

@@ -144,6 +144,19 @@ class LeasesTest {
   }
 
   @EverySeed
+  void inAShortJobThoseWhoFinishFirstLeaveTheOthersTheirShare(long seed) {
+    var scene = scene(seed);
+
+    scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, MAP_MILLIS, 2).setMaps(CHUNKS)));
+
+    Map<Pc, Long> mapsByPc =
+        scene.office.attempts.stream()
+            .filter(map -> map.task.hasMap() && map.task.getMap().getSampleKeys() == 0)
+            .collect(Collectors.groupingBy(map -> map.pc, Collectors.counting()));
+    assertThat(mapsByPc.values()).hasSize(PCS).allMatch(maps -> maps >= CHUNKS / PCS - 1);
+  }
+
+  @EverySeed
   void aJobOfHigherPriorityDoesNotWaitForThem(long seed) {
     var scene = scene(seed);
     long job = startMaps(scene);
