@@ -73,3 +73,52 @@ Figures are samples of one put of 2 GB, over those of zstd's compressing, which 
 | Copying every field and row at the longest one's length, so that no branch is mispredicted | 1.6% of sealing. Dropped |
 | A worker's thresholds for the optimising compiler, again | 20.8, 16.6 and 15.6 s for 6 GB, against 15.7, 16.0 and 14.8 |
 | Huge pages, with the start-up cache's profiles replayed | 14.6, 17.5 and 14.6. Two earlier trials had also leant that way, so the pages were kept. Any gain is within the noise |
+
+## Beside 0.5.0 and Spark
+
+Each pair ran in turn, three times, on a 32-core EPYC, and every answer was checked.
+
+| `bench/open`: 8 GB, 12 peers, 24 cores; at 43073358 | 0.5.0 | Now |
+|---|---|---|
+| Cold, s | 5.6, 5.2, 4.8 | 5.4, 5.3, 4.8 |
+| Cold, CPU s/GB | 14.7, 13.1, 12.4 | 13.7, 13.6, 12.4 |
+| Warm, s; each the median of three jobs | 3.4, 3.2, 3.1 | 3.1, 3.2, 3.0 |
+| Warm, CPU s/GB | 9.4, 8.6, 8.5 | 8.8, 8.9, 8.2 |
+| MB across the trunk: cold; warm | 601; 601 | 891 to 967; 632 to 675 |
+
+**The risk job on one machine is level with 0.5.0.** Its maps compute for a tenth less, and its reduces for no less. That a cold job sends half as much again across the trunk is not traced.
+Spark ran once, after our second round, while the host was somewhat disturbed. It took 28.3 s cold, 9.9 warm, and 7.3 warm on Parquet. So we are 5.3 times as fast cold and 2.3 times warm on Parquet, where the targets are 6 and 4.
+
+| `bench/puts`: 6 GB of claims from four cores | 0.5.0 | Now |
+|---|---|---|
+| Seconds, at dc072d38; the first pair was disturbed | 34.5, 25.3, 26.7 | 17.3, 13.5, 13.7 |
+| The client's CPU s | 132, 96, 101 | 65, 50, 51 |
+| Seconds on another machine, before the huge pages | 31.6, 28.6, 30.0 | 15.7, 16.0, 14.8 |
+
+**A put is 1.95 times as fast, just short of 2, and 1.98 times as cheap,** where 1.8 was asked. `describe` printed the same.
+
+The other jobs ran side by side, each on three peers with 0.03 to 0.5 GB, at dc072d38. A figure is the mean of three warm jobs, in seconds. The host disturbed the first pair, and a little the second run of 0.5.0.
+
+| | 0.5.0 | Now | First jobs, medians |
+|---|---|---|---|
+| Grep | 2.2, 1.7, 1.6 | 1.8, 1.4, 1.4 | 2.9; 2.9 |
+| Words | 3.5, 2.6, 2.4 | 2.8, 2.1, 2.4 | 5.0; 4.9 |
+| Index | 5.5, 4.2, 4.0 | 3.7, 3.0, 3.3 | 7.3; 5.1 |
+| Sort | 3.3, 2.4, 2.3 | 2.6, 1.8, 2.2 | 4.8; 4.5 |
+| Statistics | 2.1, 1.5, 1.6 | 1.8, 1.3, 1.6 | 4.2; 4.6 |
+| Join | 3.5, 2.5, 2.6 | 3.0, 2.1, 2.6 | 6.2; 5.4 |
+| Sessions | 2.0, 1.6, 1.5 | 1.9, 1.5, 1.5 | 3.9; 4.2 |
+| Means | 4.3, 3.4, 3.2 | 3.4, 2.3, 2.7 | 6.3; 5.5 |
+| Ranks | 6.4, 5.3, 4.5 | 5.9, 4.1, 4.6 | 9.3; 8.1 |
+| Word count in Python | 6.5, 5.2, 5.0 | 5.8, 4.2, 4.9 | 7.4; 6.6 |
+| Risk job in Python | Cut off by our time limit, 2.0, 1.9 | 2.8, 1.8, 2.0 | 2.5 and 2.9; 2.6 |
+
+No warm job is slower beyond its spread. Two first jobs have medians about a tenth longer, which is within theirs too. In the last, undisturbed pair, eight first jobs of eleven were 4 to 17% longer, and in the pair before it all were shorter.
+
+## What is left between us and the floor
+
+A warm job on Open costs about 8.8 CPU s/GB, and the floor with TLS is 3.3 times less than 0.5.0. On a small loaded cluster, workers had about three fifths of the cost and peers the rest.
+
+- **Rows** cost about twice the prototype's, in a dozen stages of 15 to 45 ns. Each is scalar code that suits any record. Only code made for each job's fields would halve them.
+- **Compiling** is still a tenth of a worker in its third to seventh jobs, and a quarter in its first, with as much again lost to code that is not yet compiled. That needs compiled code in the JDK's cache.
+- **Peers** spend two fifths in the network's threads, for three sends of each shuffled byte under TLS, and a third in holders, attempts and gathering.

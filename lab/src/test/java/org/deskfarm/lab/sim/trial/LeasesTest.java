@@ -145,15 +145,19 @@ class LeasesTest {
 
   @EverySeed
   void inAShortJobThoseWhoFinishFirstLeaveTheOthersTheirShare(long seed) {
-    var scene = scene(seed);
+    var scene = new Scene(seed, new Office.Plan(PCS, 1, 1, 0), 2 * PCS);
+    scene.office.pcs.stream().skip(1).forEach(pc -> pc.slowness = 2);
 
-    scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, MAP_MILLIS, 2).setMaps(CHUNKS)));
+    scene.awaitCommit(
+        scene.submit(scene.job(Code.Kind.STEADY, MAP_MILLIS / 5, 2).setMaps(2 * PCS)));
 
     Map<Pc, Long> mapsByPc =
         scene.office.attempts.stream()
             .filter(map -> map.task.hasMap() && map.task.getMap().getSampleKeys() == 0)
             .collect(Collectors.groupingBy(map -> map.pc, Collectors.counting()));
-    assertThat(mapsByPc.values()).hasSize(PCS).allMatch(maps -> maps >= CHUNKS / PCS - 1);
+    // Shares by speed are 3.4 maps and 1.7, and maps are whole.
+    assertThat(mapsByPc)
+        .allSatisfy((pc, maps) -> assertThat(maps).isLessThanOrEqualTo(pc.slowness == 1 ? 4 : 3));
   }
 
   @EverySeed
