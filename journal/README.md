@@ -168,7 +168,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [Sparing the floors' links](floors-links.md), which gained nothing
 - [Playing a company's night](quick-nights.md), and [the whole company's](whole-company.md)
 - [The company's night with its leader charged](company-night.md), and the office's uplinks
-- [From 25 minutes to 20](company-in-twenty.md): a pacer that slowed the wrong link, and ranges that left their homes
+- [From 25 minutes to 21](company-in-twenty.md): a pacer that slowed the wrong link, and ranges that left their homes
 - [The nights played again](nights-again.md), where some had become slower
 - [What starts cost in a storm](starts-in-a-storm.md)
 - [Real peers behind capped and delayed links](three-sites-bed.md)

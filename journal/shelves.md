@@ -102,3 +102,5 @@ It gains where cores are short, and uses only what the trunk has to spare, so it
 The test and its five seeds stay as they were. The seed that first failed was not played again at its own commit.
 
 On a later build 2 seeds of those 150 fail, 12 and 32, and both were traced. The successor inherits every depot in its place, and replaces only the dead leader. Then the expected shuffle grows by half, as larger splits are mapped, and the floor gets more depots, as it would have under the old leader.
+
+`NightTest`'s departures were said to sit at their limit of three rooflines. At `a705a2cd` three seeds take 1.95 to 2.11, and on a later build six take 2.02 to 2.20.

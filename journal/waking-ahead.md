@@ -53,7 +53,8 @@ Both can be seen to once the woken PCs are there, while disks and trunk idle. `R
 |---|---|---|
 | Before | 318 s | 367 s |
 | Chunks with no holder present are rebuilt ahead | 297 s | 324 s |
-| **And what one floor lacks is copied across** | Not played | **294 s** |
+| **And what one floor lacks is copied across** | 299 s | **294 s** |
 
 **The work is moved, not saved,** and a job that isn't punctual gains nothing. The trunk is still the woken night's limit: 110 s of it copy only a sixth of what the floors lack.
 The model now plays those minutes for every office, where it had only for one that wakes.
+The whole office then took 356 s woken, and 369 s not: [its tail](company-in-twenty.md#results) is longer.
