@@ -145,3 +145,16 @@ machines **slower,** 31.0 s against 29.1, since chance gave two homes a third ra
 Without gathering late, the same could be had by moving ranges off plainly slow homes at 80%.
 
 Rebuilding from the first blocks was [built later](rebuild-race.md).
+
+## Backing up the last short maps by their age
+
+On the Fleet most slots idled for 1.3 s before the last map won, and those maps had no backups: a transfer gets one only once it has stood still for over 3 s. So 8b37c8cd backed up each of a large job's last short maps once it had outlasted the mean.
+The model has no such tail, and showed nothing: 23.3 and 23.0 s with it, and 23.0 and 22.8 without.
+
+| From the 8,900th map's end to the last win, on 1,000 real peers | Seconds |
+|---|---|
+| With it, on two builds | 2.7, 2.4, 3.2, 2.4; 3.5, 4.4 |
+| Without, on a third | 4.6, 2.9 |
+
+**No gain was shown, and it was removed.** In the one tail that we read, the last five maps each fetched their chunk for over 2 s, and each one's backup was nearly as slow. We take it that both read from one busy holder, but the trace doesn't name it.
+A backup on another holder, which need fetch nothing, was not tried.

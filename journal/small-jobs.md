@@ -83,6 +83,16 @@ With clones and longer leases, on other machines, the ten took **2.5 to 5.2 s**,
 
 The model's figures are of one seed, with six to eight small jobs. Its tasks vary far less than real ones, so clones gained little there: 3.4 s for 3.3 on the Fleet, and 5.0 for 6.1 on the desktops.
 
+### What that run's slowest waited for
+
+| At the leader, s | Why |
+|---|---|
+| 4.1 | Both attempts of one map took 1.6 s or more, and both of one reduce 1.7. Each computed for up to 1 s, where it takes 30 ms alone |
+| 3.7 | Every slot had one of the large job's reduces, and tasks and their clones waited 1 to 1.9 s behind them |
+| 3.6 | One map's two attempts took 2.1 and 1.6 s, where most took 0.5 |
+
+The client added 1.1 s to each. Alone such a job takes 0.9 s at the leader, so 3 s leaves 1 s for all that full cores add to two phases. **The target stays missed.** It would take cores that are kept free, or tasks that outrank the large job's on their PC.
+
 ## Open
 
 - The 4.2 s came during the large job's 400 reduces, which don't make 1,000 slots count as full.
