@@ -178,3 +178,9 @@ name, and join or add it again. The first peer's and administrators' certificate
 
 No physical PCs have run these steps. The tests run them on one Linux machine. They were also run [on six Debian 12 containers with systemd](rollout.md),
 and [on seven virtual machines without it](outside-audit.md#runs-on-seven-machines), through power cuts.
+
+## A PC that starts after its token's peers have gone
+
+One of the Fleet's peers crashed before its first greeting. It knew only the founder, which had been retired when it started again, and that network has no broadcast.
+Remembering the seats at the join would not have helped, since the founder was then the only one. So a PC now gives its address when it enrols, and the leader calls one such PC a second until each has had a session.
+A PC whose address has changed since, on a network with no broadcast, still needs a living peer in the `peers` line of its settings.
