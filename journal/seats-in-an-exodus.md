@@ -71,3 +71,16 @@ Both losses on 100 peers took six of the eleven seats, with the leader. In one t
 In the other the leader and one more went first, and four followed 0.8 s later. The successor had removed one by then, and one more change would have saved it.
 On 40 peers, two teams took five of the nine within 0.25 s, the leader first.
 Nine seats were not run on 100 real peers, so the gain is the simulator's. A majority that goes at once is still lost, since a minority never decides.
+
+## Waves, on a crowded machine
+
+f136fd1a ran on 100 local peers with 3 GB and four cores, where the bed has 10 GB and ten. The machine's load was 55 to 320 on 32 cores, and it changed between a seed's jobs, so **these ratios can't be held against the targets** of 1.25, 1.15 and 1.5.
+
+| Seed | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Calm, s | 8.3 | 18.1 | 9.9 | 8.2 | 10.6 |
+| Exodus, over calm | 1.45 | 1.06 | 1.86 | 1.66 | 1.43 |
+| Sleepers | 1.10 | 0.69 | 1.17 | 1.10 | 1.01 |
+| Storm | 2.09 | 0.92 | 1.42 | 1.67 | 0.89 |
+
+Every answer was right, no map ran again, and no job stalled. Four of the five exoduses cost over 1.4 times calm, where [a quiet machine](fleet-storms.md#waves-after-them) once gave 1.24 to 1.33. We didn't trace that. The last 27 of the hundred exoduses were not played.
