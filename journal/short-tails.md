@@ -78,9 +78,11 @@ That is fitted to a bed whose cores are all of a kind. A PC whose cores are real
 
 ## A slow PC's second range
 
+**This was taken out again in 471caeaa, as the likely cause of a regression on Load.** The code is in 063d5873.
+
 In a calm job on the real Fleet, the last reduces were the second ones of slow machines. Each had been queued behind its first at the start, where balancing could not move it, though the first's progress showed within a second that it would be late.
 
-Now a PC that is 1.1 times as slow as most has its next reduce queued only 0.3 s before its last should end. A running reduce's progress counts in its PC's pace, and once the maps are done a range is taken to move at a port's speed.
+So a PC that was 1.1 times as slow as most had its next reduce queued only 0.3 s before its last should end. A running reduce's progress counted in its PC's pace, and once the maps were done a range was taken to move at a port's speed.
 
 | From the last map to the last reduce, s | Before | After |
 |---|---|---|
@@ -90,6 +92,12 @@ Now a PC that is 1.1 times as slow as most has its next reduce queued only 0.3 s
 | The real Fleet: the second and third jobs after each start | 8.3, 7.0 | 7.5, 6.7; 8.4, 9.1 |
 
 **No gain in time has been shown,** only fewer backups in the model. Those real machines were more uneven than the last. Their reduces took 1.7 s at the median, and the job ended with first reduces of 4.2 to 5.4 s, or with moved ranges whose fetching slowed the machines that took them.
+
+**It was tried only with two ranges to a home, and should not have been kept without a gain.** On the real Load bed a home has 18. There the reduces took 37 to 42 s in four calm jobs, against 17 before: ranges went back and forth, and one PC fetched 3 GB.
+By reading, one reduce's noisy progress rescaled all 18 waiting ranges, in every round of balancing.
+
+**Balancing follows noise without that change too.** In the fault simulator, 12 PCs had 180 tiny ranges, and each reduce took 2 to 5 s at random. Ranges moved 6,300 to 6,800 times with the change, and 6,800 to 8,200 without it, in three seeds.
+Moves of such small ranges are priced at nothing, so that story can't tell the two apart, and no test guards against this regression. Balancing prices each move alone, and should charge a port for those that it has already been given.
 
 **Starting reduces during the last stores was not built.** In four real jobs the last map ended its computing only 0.1 to 0.4 s before the last store. Slots idled for 1.3 to 3.3 s, but they waited for a few maps that were slow to fetch or to compute.
 
