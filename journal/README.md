@@ -59,6 +59,7 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [Testing the promises](audit.md) on real processes, through power cuts and old disks
 - [An audit from the outside](outside-audit.md), through the command line alone
 - [Trying tables, drivers and stored simulations](seventh-audit.md) from the outside, and the switch from 0.5.0
+- [Trying the readers, erasure and storms](eighth-audit.md) of 0.6.0 from the outside, and its last record
 - [Suspicions that had only been read](suspicions-tried.md), and what trying them showed
 - [Tests that had been loosened](loosened-tests.md), and [where the manual disagreed with itself](disagreements.md)
 - [What the code assumes of its libraries](library-assumptions.md), and where it was wrong
