@@ -18,6 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
  * Unpacks what {@code tools/keep-state} kept of an earlier release, and knows what it must hold.
  */
 abstract class KeptCluster {
+  private static final Path KEPT = Path.of("src/test/kept").toAbsolutePath();
+  private static final String OWN = "deskfarm-" + Releases.own().getVersion();
+
   @TempDir Path folder;
 
   /** Two clusters from one archive have the same keys and addresses, and would join each other. */
@@ -34,10 +37,13 @@ abstract class KeptCluster {
    * What this release kept is for later ones: its office has switched, and its maps still count.
    */
   static List<Path> archives() throws IOException {
-    String own = "deskfarm-" + Releases.own().getVersion();
-    try (Stream<Path> files = Files.list(Path.of("src/test/kept").toAbsolutePath())) {
-      return files.filter(each -> !each.getFileName().toString().startsWith(own)).sorted().toList();
+    try (Stream<Path> files = Files.list(KEPT)) {
+      return files.filter(each -> !each.getFileName().toString().startsWith(OWN)).sorted().toList();
     }
+  }
+
+  static Path ownPowerCut() {
+    return KEPT.resolve(OWN + "-power-cut.tar.gz");
   }
 
   /** Returns the number of peers. */

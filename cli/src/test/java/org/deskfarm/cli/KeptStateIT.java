@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.deskfarm.format.schema.Judgements;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -25,6 +26,7 @@ final class KeptStateIT extends KeptCluster {
         requireQueries(farm);
         requireRightsAndQuota(farm);
         requireBackup(farm);
+        requireDeclaredTable(farm);
       }
 
       Deskfarm.Result resumed = farm.ok("job", "wait", expected("unfinished-job"), "--json");
@@ -69,6 +71,38 @@ final class KeptStateIT extends KeptCluster {
         requireJudgedAgain(farm, "/files/claims");
       }
     }
+  }
+
+  /** It fails if a format has changed since this release's own state was kept. */
+  @Test
+  void thisReleaseOpensWhatItKept() throws Exception {
+    try (Farm farm = Farm.start(folder, unpack(ownPowerCut()))) {
+      requireFiles(farm);
+      requireLastChange(farm);
+      farm.ok("admin", "policy", "paused=false");
+      farm.ok("job", "cancel", expected("unfinished-query"));
+      requireDeclaredTable(farm);
+    }
+  }
+
+  /** Releases before 0.6.0 have none. */
+  private void requireDeclaredTable(Farm farm) throws Exception {
+    Path loads = folder.resolve("expected/loads");
+    if (!Files.exists(loads)) {
+      return;
+    }
+    // Neither may add a row: the file has been loaded, and the key erased.
+    farm.ok("sync", loads, "/book", "--settle", 0);
+    farm.ok("sql", "INSERT INTO '/book' VALUES ('P7', 1)");
+    assertThat(total(farm, "'/book'")).isEqualTo("98,99.50");
+    assertThat(total(farm, "'/book' WHERE policy = 'P8'")).isEqualTo("1,2.50");
+    assertThat(total(farm, "'/book@loaded'")).isEqualTo("99,99.00");
+    assertThat(total(farm, "'/large'")).isEqualTo("1,2.50");
+    assertThat(total(farm, "'/parquet'")).isEqualTo("98,99.50");
+  }
+
+  private static String total(Farm farm, String rows) throws Exception {
+    return farm.ok("sql", "SELECT count(*), sum(paid) FROM " + rows).out().lines().toList().get(1);
   }
 
   private static void requireOldFilesOpenUntilClosed(Farm farm) throws Exception {
@@ -135,6 +169,7 @@ final class KeptStateIT extends KeptCluster {
       requireTable(fresh);
       tool("cp", "-R", "expected/backup", "inherited");
       assertThat(fresh.ok("admin", "backup", "../inherited").err()).contains(" 0 B copied");
+      requireDeclaredTable(fresh);
     }
     assertThat(farm.ok("admin", "backup", "expected/backup", "--verify").err())
         .doesNotContain("damaged");
