@@ -33,4 +33,30 @@ These stay:
 
 ## The record
 
-RECORD
+| Promise | Checked by |
+|---|---|
+| An acknowledged put reads back; names, trash, snapshots, rights and quotas are linearizable; backups are of one moment | The older checker, which is not in this repository |
+| Each record counts once, output appears whole, and no fault fails a job | The same, and the random maps above |
+| A finished map doesn't run again while a copy is left | The same, and `reruns` |
+| Statements are serial and whole for every reader; erased rows stay erased; stored simulations | `bank` and its kin |
+
+| Commit | What ran | Peers | Seed | Calls | Faults | Alarms |
+|---|---|---|---|---|---|---|
+| 3186a9ba | The older checker | 7 | 41 | 1,437 | 29 | 0 |
+| A merge of drafts | The same, twice | 9 | 42 | 2,208 | 31 in the second | 2, then 0 |
+| 52680ddd | `reruns`, `last-copies`, `damage`, `churn`, `exodus` | 9 | 5 | 760 | 100 | 0 |
+| 52680ddd | `bank-recovery` | 14 | 6 | 294 | 3 | 1 |
+| 71f2c979 | The same, corrected | 14 | 6 | 202 | 3 | 0 |
+| 3fc49312 | `bank`, `bank-churn` | 7 | 7 | 786 | 56 | 0 |
+| 3fc49312 | The older checker | 7 | 43 | 788 | 28 | 1 |
+| 3fc49312 | The same, corrected | 7 | 44 | 994 | 15 | 0 |
+
+Three alarms were the checkers', and one is undecided:
+
+- Its model let a folder's owner replace a file inside a subfolder that is closed to her. 0.5.0 refuses that too.
+- `bank-recovery` expected an erasure to be clear without `--discard-unnamed`, which the manual asks for. With seven peers it can't be run at all, since no keeper is left.
+- Twice a job had failed, and a purge had erased the cause before the checker saw it. The second had ended during a recovery, which ends every job, and the checker now allows that. The first run had a recovery too, but its record wasn't kept.
+
+## The switch from 0.5.0
+
+[The earlier trial](seventh-audit.md#the-switch-from-050) was repeated with the package of 3fc49312, and with 100 MB of Parquet and wide CSV files that 0.5.0 had stored. All 29 checks held.
