@@ -68,3 +68,18 @@ Jobs get all but the feed.
 **A pack as one split was weighed, and not built.** It would save the search for splits, which is under a tenth of what is left. Each file would still need its own key, since a pack's files may have different readers, and its own verdict and path.
 The leader's one thread now bounds the query, at about 40 µs a file: a third to derive keys and make orders, and the rest to freeze the input, list it and count winners. Twice the single file's time leaves 2 µs.
 Only a merged copy could meet that, and `CREATE TABLE ... AS` makes one.
+
+## At the release
+
+Each script ran three times at `5422563c`, on four quiet cores of its own.
+
+| Over its neighbour | Runs |
+|---|---|
+| Range join | 1.7, 1.7, 1.3 |
+| A window's busy key | 2.2, 2.0, 2.0 |
+| Stored in order | 2.0, 2.2, 2.4 |
+| 100,000 files | 42, 48, 41 |
+| Ten users; one slow disk; long tasks beside queries | 1.0 in all |
+
+At 60 a second a small query then cost the cluster 23.7, 22.1 and 21.8 ms, and one day of 2,000 files 21.2, 19.8 and 19.0.
+One run on shared cores, under a load of 75 to 300, gave 2.2, 2.1, 2.9 and 53 for the first four, and 18 to 41% of those queries went unanswered.
