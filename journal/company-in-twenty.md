@@ -74,11 +74,12 @@ Placements that come with the order had gone stale in long queues. An answer tha
 | The same with a floor dark | `305441e2` | All on time, at 4.08 | | |
 
 The company's night plays in 20 minutes and 14 GB of heap, where the target is 15 minutes.
+The builds of those rows had `063d5873`, which moved too many ranges on the real Load bed. No night was played again without it.
 
 | An exodus at a quarter of the office, over its calm night, at `f136fd1a` | Early | Mid | Late |
 |---|---|---|---|
 | Seed 1 | 1.07 | 1.07 | 1.02 |
-| Seed 2 | 1.08 | 1.08 | Not finished |
+| Seed 2 | 1.08 | 1.08 | 1.06 |
 | Seed 3 | 1.12 | 1.10 | 1.04 |
 
 **The whole office gained nothing, though a quarter of it gained 19 s.** Its maps are 3 points further on at 240 s, and the tail gives that back: maps of 5 GB still compute for up to 98 s on crowded disks.
