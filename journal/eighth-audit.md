@@ -50,6 +50,7 @@ These stay:
 | 3fc49312 | `bank`, `bank-churn` | 7 | 7 | 786 | 56 | 0 |
 | 3fc49312 | The older checker | 7 | 43 | 788 | 28 | 1 |
 | 3fc49312 | The same, corrected | 7 | 44 | 994 | 15 | 0 |
+| 3fc49312, with homes judged by their finished tasks again | The same | 7 | 45 | 789 | 14 | 0 |
 
 Three alarms were the checkers', and one is undecided:
 
