@@ -35,9 +35,6 @@ final class ReducePlanner {
   /** A peer that takes this many times as long as most would only hold others' work up. */
   private static final double PLAINLY_SLOW = 2;
 
-  /** A peer that is slower than this may yet have to give its next range up. */
-  private static final double SLOWISH = 1.1;
-
   private final LoggedJob job;
   private final SchedulerContext context;
   private final Homes homes;
@@ -157,17 +154,7 @@ final class ReducePlanner {
   private boolean keepsPace(WorkerState home) {
     return paces.knows(home)
         && paces.slowness(home) < PLAINLY_SLOW
-        && !hasReducedFor(home, Math.min(SLOW_TASK_MILLIS, lateMillis()))
-        && (paces.slowness(home) < SLOWISH || isAboutToEnd(home));
-  }
-
-  private boolean isAboutToEnd(WorkerState home) {
-    return home.attempts.stream()
-        .filter(each -> each.stage == Stage.COMPUTING)
-        .map(each -> each.rate.running(1, context.now()))
-        .anyMatch(
-            each ->
-                each.expectedMillis() > 0 && each.expectedMillis() - each.millis() < MOMENT_MILLIS);
+        && !hasReducedFor(home, Math.min(SLOW_TASK_MILLIS, lateMillis()));
   }
 
   private double lateMillis() {

@@ -112,8 +112,8 @@ final class HomeMover {
         peers.put(describe(worker, band, meanBytes, outlook), worker);
       }
     }
-    double rate = mapped < 1 ? HomeTable.GATHERED_BYTES_PER_MILLI : HomeTable.PORT_BYTES_PER_MILLI;
-    double gathering = Math.max(0, meanBytes / rate - outlook.slackMillis());
+    double gathering =
+        Math.max(0, meanBytes / HomeTable.GATHERED_BYTES_PER_MILLI - outlook.slackMillis());
     Set<WorkerState> changed = new LinkedHashSet<>();
     for (HomeBalance.Move move :
         new HomeBalance(table::size, gathering / millis, LEAST_GAIN_MILLIS / millis)
@@ -135,14 +135,6 @@ final class HomeMover {
   private HomeBalance.Home describe(
       WorkerState worker, Band band, double meanBytes, Homes.Outlook outlook) {
     double slowness = outlook.slowness().applyAsDouble(worker);
-    for (Attempt each : worker.attempts) {
-      // A reduce that is under way says as much of its PC as all the maps did.
-      if (foreseenMillis(each) > 0) {
-        double usual = table.size(each.task.getRange()) * outlook.reduceMillis();
-        slowness =
-            Math.max(slowness, Math.sqrt(slowness * foreseenMillis(each) / Math.max(1, usual)));
-      }
-    }
     var home =
         new HomeBalance.Home(
             worker.slots(),
@@ -153,10 +145,7 @@ final class HomeMover {
     }
     for (Attempt each : worker.attempts) {
       if (each.job == job.id() && each.task.hasRange() && each.stage != Stage.STORING) {
-        double whole =
-            foreseenMillis(each) > 0
-                ? foreseenMillis(each)
-                : table.size(each.task.getRange()) * slowness * outlook.reduceMillis();
+        double whole = table.size(each.task.getRange()) * slowness * outlook.reduceMillis();
         home.occupy(each.millisLeft(whole, context.now()) / outlook.reduceMillis());
       }
     }
@@ -171,12 +160,5 @@ final class HomeMover {
       }
     }
     return home;
-  }
-
-  /** How long a reduce of this job will have computed in all, by its progress. 0 if not known. */
-  private double foreseenMillis(Attempt attempt) {
-    return attempt.job == job.id() && attempt.task.hasRange() && attempt.stage == Stage.COMPUTING
-        ? attempt.rate.running(1, context.now()).expectedMillis()
-        : 0;
   }
 }
