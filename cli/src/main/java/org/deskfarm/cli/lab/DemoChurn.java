@@ -32,12 +32,12 @@ final class DemoChurn implements Jobs.Watcher, AutoCloseable {
   public void running(JobStatus job) throws IOException, InterruptedException {
     watch.running(job);
     if (events.isEmpty() && job.getRunningAttempts() > 0) {
+      // The leader goes first, so that a quick job can't end between the two.
+      cluster.peer(leader).crash();
+      note("peer " + leader + " (the leader) killed", job);
       int sleeper = (leader + 1) % cluster.size();
       cluster.peer(sleeper).sleep();
       note("peer " + sleeper + " frozen", job);
-    } else if (events.size() == 1 && job.getMapsDone() > 0) {
-      cluster.peer(leader).crash();
-      note("peer " + leader + " (the leader) killed", job);
     }
   }
 
