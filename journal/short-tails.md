@@ -78,7 +78,7 @@ That is fitted to a bed whose cores are all of a kind. A PC whose cores are real
 
 ## A slow PC's second range
 
-**This was taken out again in 76a811d7, as the likely cause of a regression on Load.** The code is in 063d5873.
+**This was taken out again in 76a811d7, since it slowed Load.** There the reduces took 36 to 41 s with it, and 24 to 25 without. The code is in 063d5873.
 
 In a calm job on the real Fleet, the last reduces were the second ones of slow machines. Each had been queued behind its first at the start, where balancing could not move it, though the first's progress showed within a second that it would be late.
 

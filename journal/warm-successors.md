@@ -64,6 +64,18 @@ That storm took 83.6 s, and two of other variants that kept their leader 55.5 an
 
 Two searches had taken an eighth of a real leader's thread in an earlier storm. Each peer that asked for work had every waiting rerun's holders looked up, and each peer in reserve was weighed for every backup. Both are now cut short. Neither was timed.
 
+### With and without, on the same machines
+
+The build that ships ran with its `leader.options`, and twenty minutes later with that file deleted.
+
+| | With | Without |
+|---|---|---|
+| The leader's ms for each map, in three calm jobs | 0.56, 0.47, 0.50 | 0.92, 0.95, 0.73 |
+| Their seconds | 27.8, 25.0, 24.2 | 25.2, 28.3, 22.1 |
+| A job whose leader is killed | 32.3 | 27.0 |
+
+So it makes the leader's thread cheaper, and **no job was shown to be quicker.** The 2 s that a killed leader cost in the first trial was one lucky run.
+
 ## What is left
 
 The first heir's machine could be spared as the leader's is, for 1% of the Fleet's calm cores. By the storm above, that is the next thing to try.

@@ -313,7 +313,74 @@ A change to repair shifted the simulator's random draws, and two tests of `job e
 **The questions, written before the run:** which settings make Spark quickest at this size, and what does it wait for? Which of the designs for storms gain on 1,000 real peers?
 The model and one machine have both misjudged storms. The same machines then give this release's final figures beside 0.5.0, with 40 more for Load.
 
-## The Office, with the code that ships
+### Spark
 
-**The question, written before the run:** renewal, leases, successors and the job's end have all changed since 4,000 peers last ran, no draft has met a storm there, and 0.5.0 had one calm run.
-Does the release hold at that size, and how much quicker is it?
+| Seconds, on Parquet | Cold | Warm |
+|---|---|---|
+| 400 partitions, a zstd shuffle, plain output | 79.5 | 60.2 |
+| Harder zstd, gzip output, eager speculation, larger fetches | 72.5 | 63.5, 79.3 |
+| **800 partitions, lz4 output, a speculation multiplier of 3** | **69.5** | **55.3, 52.4** |
+
+By its event log, a warm job's tasks use 3,200 CPU s, which is 16 s of these cores. Its maps take 15 to 19 s and its reduces 36, and those compute for only 30% of their time.
+Its shuffle is 41 GB against our 24. If half crosses the trunk, that alone takes 16 s. **A wrong guess:** that packing harder would help. The shuffle did not shrink.
+
+The storm's variants are in [their entry](renewing-ahead.md).
+
+## The release: Fleet and Load
+
+The Fleet ran 43073358, and Load 76a811d7's code, each after 0.5.0 on the same machines. Ours started from a draft's disks: the Fleet's had been through four storms, and Load's through a crash of 30%. 0.5.0's were freshly loaded.
+The hosts took a sixth of the cores, and up to 49% of some machines'. Every answer was right, and no peer halted.
+
+| Seconds; maps run again; GB of repair | Fleet, 0.5.0 | Fleet, 0.6.0 | Load, 0.5.0 | Load, 0.6.0 |
+|---|---|---|---|---|
+| Cold | 45.4 | 45.3 | 103.0 | 102.8 |
+| The second job | 30.7 | 29.2 | | |
+| **Calm** | **28.6, 31.8, 29.3** | **27.8, 25.0, 24.2** | **104.6, 106.0, 110.0** | **89.5, 85.9, 88.7** |
+| The leader is killed; frozen | | 32.3; 34.6 | | |
+| 30% crash | | 38.1; 37; 42 | 171.1; 1; 29 | |
+| 30% sleep, soon after a storm | | 46.6; 88; 45 | | |
+| Storm 1, with two changes of leader | | 84.9; 18; 111 | | |
+| Storm 2 | | 57.8; 84; 113 | | |
+| Storm 3 | | 55.3; 29; 119 | | |
+| Ten small jobs beside it, which take 3 s alone | | 3.4 to 6.8 | | |
+
+**The calm gains are 1.17 and 1.20 times.** Drafts had shown 1.26 and 1.34 on quieter machines. We can't say how much of that fall is the machines, the aged disks or the code. Cold jobs gained nothing.
+The jobs that ran between the Fleet's faults took 23.6 to 33.8 s, so single runs of a fault say little. The storms met 785, 669 and 654 departures.
+
+| | Fleet, calm | Fleet, storm 2 | Load, calm |
+|---|---|---|---|
+| Seconds; the limit; over it | 25.0; 3.7; 6.8 | 57.8 | 88.7; 38.8; 2.3 |
+| Maps: half of the PCs, 90%, the last | 13.8, 15.1, 16.4 | 25.6, 35.8, 35.8 | 58.0, 62.2, 64.0 |
+| Reduces, likewise | 20.2, 22.0, 23.4 | 48.8, 55.6, 56.3 | 86.3, 87.5, 87.7 |
+| Cores in the maps, %: workers, peers, kernel, disk, stolen, idle | 22, 26, 23, 0, 18, 11 | 11, 34, 27, 0, 18, 9 | 17, 19, 28, 6, 18, 13 |
+| In the reduces | 30, 13, 15, 0, 14, 28 | 11, 25, 19, 0, 16, 30 | 34, 15, 22, 0, 15, 14 |
+| Slots in the maps, %: computing, sending, disk, waiting | 21, 21, 0, 58 | 10, 21, 0, 69 | 17, 30, 19, 34 |
+| Of that waiting: for the leader, a core, other tasks, absent PCs | 0, 45, 11, 0 | 1, 23, 20, 22 | 3, 20, 10, 0 |
+| Slots in the reduces | 30, 14, 0, 56 | 14, 35, 0, 51 | 37, 22, 1, 41 |
+| Of that waiting | 9, 19, 27, 0 | 10, 9, 21, 9 | 1, 34, 6, 0 |
+| Why the last three maps were last | Slower PCs | Waiting | Two had more work, one was slower |
+| And the last reduces | One each: slower, more work, waiting | Waiting | Two waited, one had more work |
+| The leader's thread in the maps, %: running, queued; its ms for each map | 26, 13; 0.47 | 38, 31; 1.48 | 12, 23; 5.9 |
+| The same for 0.5.0 | 46, 37; 1.01 | | 11, 16; 6.7 |
+
+### A regression that only Load showed
+
+The first candidate, f136fd1a, took 107.1 and 111.4 s cold, 95.0, 101.7 and 96.1 calm, and 152.6 with a crash of 30%. Its reduces took 36 to 41 s, where 0.5.0's took 18 to 20.
+Peers and the kernel used two fifths of the cores all through them. One PC took 3 GB at its port's speed, and its reduces fetched for 20 s.
+
+[A rule for slow PCs](short-tails.md#a-slow-pcs-second-range) let one running reduce's progress rescale all of its home's waiting ranges. A home has two ranges on the Fleet, but eighteen on Load, so ranges kept moving and were gathered anew.
+Without it the reduces take 24 to 25 s, and their fetching a quarter as long. **That is still 5 s more than 0.5.0's, which is not traced.** No test tells the two builds apart.
+
+The rule had shown no gain, and was kept because it seemed harmless. It should have gone then.
+
+### What stands in the way
+
+1. **Calm jobs: the cores.** The Fleet's machines spend 15 CPU s on each GB, of which the rows' own work is about one. Load's spend 11, which is 56 s of its cores. No part of [the profile](last-cycles.md) is large.
+2. **The Fleet's reduces** take 7 s with over a quarter of the cores idle, and end on slow machines.
+3. **Departures: repair.** A storm copies 4.7 times the shuffle, and peers and the kernel take 61% of the cores in its maps. The fourth copy cut reruns from a tenth to under 1%.
+   But a crash of 30% now copies 42 GB where a draft copied 14, and takes 1.5 times calm, which is no better than 0.5.0 did on other machines. Sleepers cost 0.5.0 nothing there, and cost us 14 s over the job before. That is one run, and not traced.
+4. **A successor is starved of its machine's cores.** After a kill its thread is queued for half of the maps' time.
+
+### The Office was not run again
+
+We meant to ask whether the release holds on 4,000 peers, also in a storm. Tracing Load's regression took that time. So [its last table](#the-office-again) is of 33668b18, since when renewal, leases, the seats' warm-up and the job's end have changed.
