@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.deskfarm</groupId>
   <artifactId>deskfarm</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>MapReduce and a replicated file store on an office's idle desktops</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.deskfarm</groupId>
     <artifactId>deskfarm</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>deskfarm-net</artifactId>
   <dependencies>

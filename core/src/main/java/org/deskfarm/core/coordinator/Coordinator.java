@@ -43,7 +43,7 @@ import org.deskfarm.format.wire.VersionRead;
 
 /** The state machine on every seat: the catalogue, the jobs, and the answers already given. */
 public final class Coordinator implements Replica {
-  private static final int SNAPSHOT_VERSION = 5;
+  private static final int SNAPSHOT_VERSION = 6;
 
   /** That of 0.3.0, to which the converter brings every earlier snapshot. */
   private static final int CONVERTED_VERSION = 2;

@@ -7,13 +7,13 @@ import org.deskfarm.format.wire.ReleaseSwitch;
 
 /** This build's release. An office runs one release at a time. */
 public final class Releases {
-  private static final String VERSION = "0.6.0";
+  private static final String VERSION = "0.7.0";
 
   /**
    * To be raised by each release that changes a record of the log, or what applying one does. Its
    * own code applies only this format. Earlier ones are left to the converter.
    */
-  private static final int LOG_FORMAT = 5;
+  private static final int LOG_FORMAT = 6;
 
   private Releases() {}
 

@@ -8,7 +8,8 @@ public enum FrozenRelease {
   /** It also replays the logs of 0.1.0 and 0.2.0. None of the three marked its entries. */
   V0_3("0.3.0", 0, 2, "core.seats.ClientChanges"),
   V0_4("0.4.0", 3, 3, "core.quorum.log.ClientChanges"),
-  V0_5("0.5.0", 4, 4, "core.quorum.log.ClientChanges");
+  V0_5("0.5.0", 4, 4, "core.quorum.log.ClientChanges"),
+  V0_6("0.6.0", 5, 5, "core.quorum.log.ClientChanges");
 
   public final String version;
   public final int logFormat;
