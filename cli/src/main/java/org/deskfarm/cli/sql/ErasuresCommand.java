@@ -68,6 +68,17 @@ final class ErasuresCommand extends Subcommand implements Callable<Integer> {
       case PARITY -> "parity: groups with purged chunks are yet to be rebuilt";
       case PC -> "PC %s: its disk has not been found clear since".formatted(name);
       case BACKUP -> "backup %s: until a later `deskfarm admin backup --prune`".formatted(name);
+      case COPY ->
+          "copy %s: it has the table's past, and erasures from the table pass it over; purge it"
+              .formatted(name);
+      case BEHIND ->
+          "table %s: a copy of it has had an erasure that it lacks; erase those keys here too, and purge the copy"
+              .formatted(name);
+      case UNKNOWN ->
+          "files %s: nothing shows where their rows came from; purge them".formatted(name);
+      case RECOVERY ->
+          "recovery: PCs may have more than it has found, until `deskfarm admin recover"
+              + " --discard-unnamed`";
       case UNRECOGNIZED -> name;
     };
   }
