@@ -141,7 +141,8 @@ public final class JobLeader implements SessionManager.Listener {
             .missed(call.caller().name(), request.getMissedRuns());
         call.answer(reply(JobReply.newBuilder()));
       }
-      case KIND_NOT_SET -> throw new Refused(Reason.INVALID, "the request is of an unknown kind");
+      case FIND_TOKEN, HOLD_WRITERS, KIND_NOT_SET ->
+          throw new Refused(Reason.INVALID, "the request is of an unknown kind");
     }
   }
 

@@ -443,7 +443,8 @@ public final class JobTable {
       case DEFERRED -> deferred(submission, user, time);
       case JOINS -> submission.getJoins();
       case REFUSAL -> throw new Refused(submission.getRefusal());
-      case OUTCOME_NOT_SET -> throw new Refused(Reason.INVALID, "the submit has no outcome");
+      case REPEATS, OUTCOME_NOT_SET ->
+          throw new Refused(Reason.INVALID, "the submit has no outcome");
     };
   }
 

@@ -32,7 +32,16 @@ public final class RequestKinds {
           };
       case JOB ->
           switch (request.getJob().getKindCase()) {
-            case WATCH, LIST, LOGS, READ_LIST, MISSED_RUNS, TIMELINE, BEGIN_DIRECT, KIND_NOT_SET ->
+            case WATCH,
+                LIST,
+                LOGS,
+                READ_LIST,
+                MISSED_RUNS,
+                TIMELINE,
+                BEGIN_DIRECT,
+                FIND_TOKEN,
+                HOLD_WRITERS,
+                KIND_NOT_SET ->
                 false;
             default -> true;
           };
