@@ -3,24 +3,17 @@ package org.deskfarm.client.sync;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.PosixFilePermission;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import org.deskfarm.client.put.FolderWalk;
 import org.deskfarm.client.put.Links;
 import org.deskfarm.client.put.SourceFile;
 
 /** A folder of this PC, or a share that it has mounted. */
 public record LocalFolder(Path root, Links links) implements SyncSource {
-  /** Linux lists each process's open files here, as links that are writable if the file is. */
-  private static final File PROCESSES = new File("/proc");
-
   @Override
   public SourceListing list() throws IOException {
     if (!Files.readAttributes(root, BasicFileAttributes.class).isDirectory()) {
@@ -52,48 +45,14 @@ public record LocalFolder(Path root, Links links) implements SyncSource {
     return listing;
   }
 
-  /** It sees this user's programs on this PC, or everyone's if the user is root. */
   @Override
   public List<SourceFile.Rereadable> beingWritten(List<SourceFile.Rereadable> files) {
-    Set<Object> written = new HashSet<>();
-    for (File process : entriesOf(PROCESSES)) {
-      for (File descriptor : entriesOf(new File(process, "fd"))) {
-        try {
-          Path link = descriptor.toPath();
-          if (isWritable(link)) {
-            written.add(inodeOf(link));
-          }
-        } catch (IOException _) {
-          // It has just been closed.
-        }
-      }
-    }
-    return files.stream()
-        .filter(file -> written.contains(inodeOf(Path.of(file.origin()))))
-        .toList();
+    var open = new OpenFiles(OpenFiles.PROCESSES);
+    return files.stream().filter(file -> open.has(Path.of(file.origin()))).toList();
   }
 
   @Override
   public String toString() {
     return root.toString();
-  }
-
-  /** Equal for all links to one file. What is gone equals nothing. */
-  private static Object inodeOf(Path path) {
-    try {
-      return Objects.requireNonNullElseGet(
-          Files.readAttributes(path, BasicFileAttributes.class).fileKey(), Object::new);
-    } catch (IOException _) {
-      return new Object();
-    }
-  }
-
-  private static boolean isWritable(Path link) throws IOException {
-    return Files.getPosixFilePermissions(link, LinkOption.NOFOLLOW_LINKS)
-        .contains(PosixFilePermission.OWNER_WRITE);
-  }
-
-  private static File[] entriesOf(File folder) {
-    return Objects.requireNonNullElse(folder.listFiles(), new File[0]);
   }
 }
