@@ -22,19 +22,35 @@ final class ErasureRequestsIT extends WithTwins {
     assertThat(erase("/numbered", "id\n1\n1.5\n").err()).contains("1.5", "no value of id");
     assertThat(erase("/numbered", "id\n1\nx\n").err()).contains("no value of id");
     assertThat(erase("/numbered", "id,n\n1,1\n").err()).contains("2 columns");
-    assertThat(erase("/named", "ann\np1\np2\n").err()).contains("a key or a header");
+    assertThat(erase("/named", "ann\np1\np2\n").err()).contains("start it with the line id");
+    assertThat(erase("/numbered", "claim\n1\n2\n").err()).contains("a column named claim");
     assertThat(erase("/named", "id\n1.5\n2.25\n").err()).contains("--types id=VARCHAR");
     assertThat(erase("/named", "id\n7\n", "--keep-in=none").err()).contains("no snapshot");
     assertThat(erase("/numbered", "id\n").out()).isEqualTo("0\n");
     assertThat(twins.ok(List.of("table", "erasures", "/numbered")))
         .contains("nothing has been erased");
 
-    assertThat(erase("/numbered", "number\n3\n3\n4\n99\n").out()).isEqualTo("2\n");
+    assertThat(erase("/numbered", "ID\n3\n3\n4\n99\n").out()).isEqualTo("2\n");
     assertThat(erase("/named", "id\n007\n").out()).isEqualTo("1\n");
     assertThat(erase("/named", "id\n007\n").out()).isEqualTo("0\n");
     assertThat(twins.sql("INSERT INTO '/named' VALUES (NULL), ('007'), ('7')")).isEqualTo("2\n");
     assertThat(twins.sql("INSERT INTO '/numbered' VALUES (99), (98)")).isEqualTo("1\n");
     assertThat(twins.sql("SELECT sum(id) AS n FROM '/numbered'")).isEqualTo("n\n136\n");
+  }
+
+  @Test
+  void aTextKeyIsErasedAsItIsWrittenEvenPastAQuota() throws Exception {
+    String eve = "--profile=eve.profile";
+    farm.ok("user", "add", "eve");
+    farm.ok(
+        eve,
+        "sql",
+        "CREATE TABLE '/eve/t' CLUSTER BY id AS FROM (VALUES ('  12'), ('12'), ('(5)'), ('-5'),"
+            + " ('7')) t(id)");
+    farm.ok(eve, "put", write("padded.csv", "id\n  12\n(5)\n7\n"), "/eve/keys.csv");
+    farm.ok("user", "quota", "eve", "1");
+    farm.ok(eve, "table", "erase", "/eve/t", "--keys=/eve/keys.csv");
+    assertThat(twins.sql("FROM '/eve/t' ORDER BY id")).isEqualTo("id\n-5\n12\n");
   }
 
   @Test
@@ -67,18 +83,24 @@ final class ErasureRequestsIT extends WithTwins {
   }
 
   @Test
-  void aKeptSnapshotStaysKeptAndATwinFromTheTrashIsReached() throws Exception {
+  void aKeptSnapshotStaysKeptAndATwinFromTheTrashIsListed() throws Exception {
     twins.sql("CREATE TABLE '/held' CLUSTER BY id AS SELECT i AS id FROM range(10) t(i)");
     twins.ok(List.of("snapshot", "create", "/held", "court"));
-    twins.ok(List.of("snapshot", "restore", "/held", "court"));
+    twins.ok(List.of("snapshot", "create", "/held", "monday"));
+    twins.ok(List.of("table", "erase", "/held", "--keep-in=court"));
+    twins.ok(List.of("snapshot", "restore", "/held", "monday"));
     twins.ok(List.of("trash", "restore", "/held", "/twin"));
-    erase("/held", "id\n1\n", "--keep-in=court");
+    erase("/held", "id\n1\n");
+    erase("/twin", "id\n5\n");
     erase("/held", "id\n2\n");
     String sums =
-        "SELECT (SELECT sum(id) FROM '/twin') AS twin, sum(id) AS kept FROM '/held@court'";
-    assertThat(twins.sql(sums)).isEqualTo("twin,kept\n42,45\n");
+        "SELECT (SELECT sum(id) FROM '/twin') AS twin, (SELECT sum(id) FROM '/held@monday') AS"
+            + " other, sum(id) AS kept FROM '/held@court'";
+    assertThat(twins.sql(sums)).isEqualTo("twin,other,kept\n40,42,45\n");
+    assertThat(farm.run("table", "erasures", "/held").expect(1).out()).contains("copy /twin");
     twins.ok(List.of("table", "erase", "/held", "--release=court"));
-    assertThat(twins.sql(sums)).isEqualTo("twin,kept\n42,42\n");
+    assertThat(twins.sql(sums)).isEqualTo("twin,other,kept\n40,42,42\n");
+    assertThat(twins.ok(List.of("admin", "changes"))).contains("restore snapshot /held@monday");
     twins.ok(List.of("fsck"));
   }
 

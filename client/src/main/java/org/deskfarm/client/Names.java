@@ -27,6 +27,7 @@ import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.TableVersion;
 import org.deskfarm.format.wire.UserUsage;
 
 /** The store's names. Each call sees them at one moment, and the coordinator may refuse it. */
@@ -93,6 +94,21 @@ public final class Names {
         StoreRequest.newBuilder()
             .setChangeSnapshot(
                 SnapshotChange.newBuilder().setPath(path).setName(name).setRemove(true)));
+  }
+
+  /** Has erasures pass over a table's version in a snapshot, or no longer. */
+  public void spare(TableVersion version, boolean spared) throws Unreachable, InterruptedException {
+    int at = version.getSnapshot().lastIndexOf('@');
+    var change =
+        SnapshotChange.newBuilder()
+            .setPath(version.getSnapshot().substring(0, at))
+            .setName(version.getSnapshot().substring(at + 1));
+    ask(
+        StoreRequest.newBuilder()
+            .setChangeSnapshot(
+                spared
+                    ? change.setSpare(version.getPath())
+                    : change.setRelease(version.getPath())));
   }
 
   /** Those of this path, and of all below it. */

@@ -133,6 +133,13 @@ final class ChangeDraft {
     return name;
   }
 
+  /** Gives the name under which some text files have their values as they are written. */
+  String asText(String path) throws IOException, InterruptedException {
+    String name = path + " (as text)";
+    drafter.showAsText(path, name);
+    return name;
+  }
+
   StoredTable open(String path) throws IOException, InterruptedException {
     return StoredTable.of(path, drafter.filesOf(path));
   }

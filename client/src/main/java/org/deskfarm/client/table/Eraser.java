@@ -5,6 +5,7 @@ import java.security.SecureRandom;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +42,8 @@ import org.deskfarm.sql.change.ErasedKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Erases keys from a table, and then from its other versions. Each takes one commit, which notes
- * the keys and rewrites the parts that have any. If it is interrupted, the next run finishes it.
+ * Erases keys from a table, and then from its snapshots. Each takes one commit, which notes the
+ * keys and rewrites the parts that have any. If it is interrupted, the next run finishes it.
  */
 public final class Eraser {
   /** Hears of each version as it is done. */
@@ -103,11 +104,17 @@ public final class Eraser {
     ErasureReport report = names.erasures(path);
     TableVersion own = own(report);
     Set<KeptVersion> kept = new LinkedHashSet<>(own.getLineage().getKeptList());
-    for (String snapshot : keepIn) {
-      kept.addAll(versionsIn(snapshot, report));
-    }
+    Map<TableVersion, Boolean> holds = new LinkedHashMap<>();
     for (String snapshot : release) {
-      versionsIn(snapshot, report).forEach(kept::remove);
+      versionsIn(snapshot, report).forEach(version -> holds.put(version, false));
+    }
+    for (String snapshot : keepIn) {
+      versionsIn(snapshot, report).forEach(version -> holds.put(version, true));
+    }
+    for (Map.Entry<TableVersion, Boolean> hold : holds.entrySet()) {
+      names.spare(hold.getKey(), hold.getValue());
+      var _ =
+          hold.getValue() ? kept.add(asKept(hold.getKey())) : kept.remove(asKept(hold.getKey()));
     }
     boolean untidy =
         !kept.equals(Set.copyOf(own.getLineage().getKeptList()))
@@ -129,53 +136,51 @@ public final class Eraser {
     catchUp(listener);
   }
 
-  /** It goes on until each has had every erasure that any has. */
+  /** It goes on until each snapshot has had all the table's erasures. No key goes the other way. */
   private void catchUp(Listener listener) throws IOException, InterruptedException {
     Set<String> passedOver = new HashSet<>();
-    Set<List<String>> missed = new HashSet<>();
+    Set<String> missed = new HashSet<>();
     while (true) {
       ErasureReport report = names.erasures(path);
-      List<KeptVersion> kept = own(report).getLineage().getKeptList();
-      List<TableVersion> versions =
+      TableVersion own = own(report);
+      Optional<TableVersion> next =
           report.getVersionsList().stream()
-              .filter(each -> !passedOver.contains(each.getPath()))
-              .toList();
-      Optional<Map.Entry<TableVersion, TableVersion>> next =
-          versions.stream()
-              .filter(each -> !kept.contains(asKept(each)))
-              .flatMap(
-                  behind ->
-                      versions.stream()
-                          .filter(ahead -> lacks(behind, ahead))
-                          .map(ahead -> Map.entry(behind, ahead)))
+              .filter(each -> !each.getSpared() && !passedOver.contains(each.getPath()))
+              .filter(each -> lacks(each, own))
               .findFirst();
       if (next.isEmpty()) {
         return;
       }
-      String target = next.get().getKey().getPath();
-      String source = next.get().getValue().getPath();
+      String target = next.get().getPath();
       try {
-        commit(target, (draft, table) -> keysOf(draft, source, table), kept, true, listener);
+        commit(
+            target,
+            (draft, table) -> keysOf(draft, own, table),
+            own.getLineage().getKeptList(),
+            true,
+            listener);
       } catch (NotATable why) {
         listener.passedOver(String.valueOf(why.getMessage()));
-        passedOver.add(target.equals(versions.getFirst().getPath()) ? source : target);
+        passedOver.add(target);
       } catch (Refused refused) {
         // A snapshot may be removed at any time.
-        if (refused.reason() != Refusal.Reason.NOT_FOUND || !missed.add(List.of(target, source))) {
+        if (refused.reason() != Refusal.Reason.NOT_FOUND || !missed.add(target)) {
           throw refused;
         }
       }
     }
   }
 
-  private static Keys keysOf(ChangeDraft draft, String path, StoredTable target)
+  private static Keys keysOf(ChangeDraft draft, TableVersion source, StoredTable target)
       throws IOException, InterruptedException {
+    String path = source.getPath();
     StoredTable ahead = draft.open(path);
     if (!target.isClusteredLike(ahead.spelled())) {
       throw new NotATable(
           "%s isn't clustered as %s is, so its keys can't be erased there"
               .formatted(target.path(), path));
-    } else if (target.head().getLineage().getId() != ahead.head().getLineage().getId()) {
+    } else if (target.head().getLineage().getId() != ahead.head().getLineage().getId()
+        || source.getLineage().getBranch() != ahead.head().getLineage().getBranch()) {
       throw new NotATable("%s is no longer a version of %s".formatted(target.path(), path));
     }
     return new Keys(
@@ -290,8 +295,8 @@ public final class Eraser {
   }
 
   /** A snapshot goes by its name, or by the path that it is read as. */
-  private List<KeptVersion> versionsIn(String snapshot, ErasureReport report) throws IOException {
-    List<KeptVersion> found =
+  private List<TableVersion> versionsIn(String snapshot, ErasureReport report) throws IOException {
+    List<TableVersion> found =
         report.getVersionsList().stream()
             .filter(
                 each ->
@@ -299,7 +304,6 @@ public final class Eraser {
                         && (each.getSnapshot().endsWith("@" + snapshot)
                             || each.getSnapshot().equals(snapshot)
                             || each.getPath().equals(snapshot)))
-            .map(Eraser::asKept)
             .toList();
     if (found.isEmpty()) {
       throw new IOException("%s is in no snapshot of yours named %s".formatted(path, snapshot));

@@ -29,15 +29,21 @@ final class KeyRequest {
     TypedColumn column = request.fields().getFirst().column();
     SqlType listed = SqlTypes.of(column);
     SqlType wanted = SqlTypes.of(table.key());
-    if (!column.getName().equalsIgnoreCase(key) && mayStartWithKey(request, column)) {
+    if (!column.getName().equalsIgnoreCase(key)) {
       throw new NotATable(
-          "the first line of %s may be a key or a header; start it with the line %s, or put it with --has-header"
-              .formatted(path, key));
+          "%s has a column named %s, and the table's key is %s. If it does list keys, start it with the line %3$s, or put it with --columns %3$s"
+              .formatted(path, column.getName(), key));
     } else if (request.rows() == 0) {
       return ErasedKeys.NONE;
     } else if (wanted.getKind() == SqlType.Kind.VARCHAR
-        && !Set.of(ColumnType.VARCHAR, ColumnType.BIGINT, ColumnType.INTEGER)
-            .contains(column.getType())) {
+        && column.getType() == ColumnType.BIGINT
+        && isJudged(request)) {
+      // A put takes "  12" and "(5)" for numbers, and they are other keys than "12" and "-5".
+      return ErasedKeys.listedIn(draft.asText(path), table);
+    } else if (wanted.getKind() == SqlType.Kind.VARCHAR
+        && column.getType() != ColumnType.VARCHAR
+        && (column.getTraits() != 0
+            || !Set.of(ColumnType.BIGINT, ColumnType.INTEGER).contains(column.getType()))) {
       throw new NotATable(
           "%s is text, and %s has %s, whose spelling may differ; put it with --types %1$s=VARCHAR"
               .formatted(key, path, SqlTypes.spell(listed)));
@@ -52,15 +58,12 @@ final class KeyRequest {
     return ErasedKeys.listedIn(path, table);
   }
 
-  /** Nothing tells a header from the texts below it. */
-  private static boolean mayStartWithKey(TableSchema request, TypedColumn column) {
-    return (column.getType() == ColumnType.VARCHAR || request.rows() == 0)
-        && request.files().stream()
-            .map(file -> file.file().getManifest())
-            .anyMatch(
-                file ->
-                    file.getTailOffset() == 0
-                        && file.getReading().getColumnsCount() == 0
-                        && !file.getReading().getHasHeader());
+  /** Whether all its files are text whose types nobody has declared. */
+  private static boolean isJudged(TableSchema request) {
+    return request.files().stream()
+        .allMatch(
+            file ->
+                file.summary().getRows() == 0
+                    || (!file.own().getParquet() && file.own().getColumns(0).getTraits() != 0));
   }
 }

@@ -27,6 +27,7 @@ import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TableDefinition;
@@ -234,6 +235,19 @@ final class QueryDrafter {
         new DescribedTable(
             plain.description, plain.outline, FileNames.withPaths(plain.table, column)));
     narrowed.put(name, read);
+  }
+
+  /** Gives text files another name, under which each value is the text that they have. */
+  void showAsText(String path, String name) throws IOException, InterruptedException {
+    DescribedTable plain = describe(path);
+    QueryTable.Builder table = plain.table.toBuilder().clearColumns().clearDoubts();
+    for (SqlColumn column : plain.table.getColumnsList()) {
+      table
+          .addColumnsBuilder()
+          .setName(column.getName())
+          .setType(SqlTypes.of(SqlType.Kind.VARCHAR));
+    }
+    described.put(name, new DescribedTable(plain.description, plain.outline, table.build()));
   }
 
   /** After the last draft. */

@@ -93,6 +93,10 @@ public final class Changes {
       case EMPTY_TRASH -> "empty trash " + change.getEmptyTrash().getPath();
       case CHANGE_RIGHTS -> describe(change.getChangeRights());
       case CHANGE_SNAPSHOT -> describe(change.getChangeSnapshot());
+      case SNAPSHOT_COPIED ->
+          "restore snapshot %s@%s"
+              .formatted(
+                  change.getSnapshotCopied().getPath(), change.getSnapshotCopied().getName());
       case RESTORE_STEP -> change.getRestoreStep().hasFinish() ? "restore a backup" : "";
       case NOTE_BACKUP ->
           change.getNoteBackup().getForget()
@@ -100,7 +104,23 @@ public final class Changes {
               : "";
       case SALVAGE -> "bring back files from their tags";
       case DISCARD_UNNAMED -> "discard unnamed objects";
-      default -> "";
+      // The system's own, or steps that change no name. A new kind must say which it is.
+      case ADD_CHUNKS,
+          DROP_CODE,
+          KEEP_SCHEMAS,
+          BEGIN_SWEEP,
+          ERA,
+          PREPARE,
+          DOUBTED,
+          JOINED,
+          LEFT,
+          COPIES,
+          TRIM,
+          WRONG_PARITY,
+          PARITY_PLAN,
+          TIME_PASSED,
+          KIND_NOT_SET ->
+          "";
     };
   }
 
@@ -116,10 +136,15 @@ public final class Changes {
   }
 
   private static String describe(SnapshotChange change) {
-    return (change.getRemove() ? "remove snapshot " : "make snapshot ")
-        + change.getPath()
-        + "@"
-        + change.getName();
+    String snapshot = change.getPath() + "@" + change.getName();
+    if (change.getRestore() || change.getRemove()) {
+      return (change.getRestore() ? "restore snapshot " : "remove snapshot ") + snapshot;
+    } else if (!change.getSpare().isEmpty()) {
+      return "keep erased rows in " + change.getSpare();
+    }
+    return change.getRelease().isEmpty()
+        ? "make snapshot " + snapshot
+        : "stop keeping erased rows in " + change.getRelease();
   }
 
   private static String describe(UserQuota quota) {

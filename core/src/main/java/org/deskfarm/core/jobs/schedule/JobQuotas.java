@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs.schedule;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -11,6 +12,7 @@ import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.store.state.Usage;
+import org.deskfarm.format.declared.ChangeColumns;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.SubmitJob;
@@ -42,7 +44,9 @@ public final class JobQuotas {
 
   /** Why the job may not be submitted, or null. */
   public @Nullable String objection(SubmitJob job, String user) {
-    return job.getOutput().isEmpty() || isPartOfARead(job.getProgram())
+    return job.getOutput().isEmpty()
+            || isPartOfARead(job.getProgram())
+            || ChangeColumns.erases(job.getProgram().getQuery().getChange())
         ? null
         : context.store.quotas().objection(user, Usage.NONE);
   }
@@ -74,6 +78,11 @@ public final class JobQuotas {
   }
 
   private static boolean isJudged(LoggedJob job) {
+    OptionalLong replaced = job.erasedTableSize();
+    if (replaced.isPresent()) {
+      return job.publishes()
+          && job.winners.usage().size() > replaced.getAsLong() + SMALL_STAGE_BYTES;
+    }
     return !isPartOfARead(job.spec.getProgram())
         && job.winners.usage().size() > (job.publishes() ? 0 : SMALL_STAGE_BYTES);
   }

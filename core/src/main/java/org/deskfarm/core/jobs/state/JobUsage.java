@@ -17,7 +17,7 @@ public final class JobUsage {
   public static Map<String, Usage> of(JobTable jobs, Predicate<String> users) {
     Map<String, Usage> byUser = new TreeMap<>();
     Stream.concat(jobs.running().stream(), jobs.suspended().stream())
-        .filter(job -> users.test(job.history.user()))
+        .filter(job -> users.test(job.history.user()) && !erases(job.id(), jobs))
         .forEach(job -> byUser.merge(job.history.user(), job.winners.usage(), Usage::plus));
     Stream<Long> stages =
         jobs.queries()
@@ -26,11 +26,16 @@ public final class JobUsage {
             .map(StageIds::outputOf);
     for (long frozen : Stream.concat(stages, jobs.queries().answers.frozen()).toList()) {
       JobHistory query = jobs.histories().get(StageIds.shown(frozen));
-      if (query != null && users.test(query.user())) {
+      if (query != null && users.test(query.user()) && !erases(frozen, jobs)) {
         byUser.merge(query.user(), jobs.storage().input(frozen).manifest(0).usage(), Usage::plus);
       }
     }
     return byUser;
+  }
+
+  /** An erasure's commit purges what it replaces, so its work counts against nobody. */
+  private static boolean erases(long job, JobTable jobs) {
+    return jobs.storage().tables().erasedBy(StageIds.shown(job)).isPresent();
   }
 
   /** Runs that were kept count with their state. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -394,6 +395,11 @@ public final class LoggedJob {
 
   private boolean writesParquet() {
     return spec.getProgram().getStage().hasParquet();
+  }
+
+  /** Empty unless it is a stage of an erasure. */
+  public OptionalLong erasedTableSize() {
+    return storage.tables().erasedBy(StageIds.shown(id()));
   }
 
   public CommitDraft draft(List<NamedFile> files, Preparation preparation) {

@@ -189,7 +189,9 @@ final class Decisions {
 
   private void checkSnapshot(SnapshotChange.Builder change) {
     Inode node = catalogue.names.find(change.setPath(spelling(change.getPath())).getPath());
-    if (node != null && !change.getRemove()) {
+    if (node != null
+        && !change.getRemove()
+        && (change.getSpare() + change.getRelease()).isEmpty()) {
       memory.check("this snapshot", FolderSnapshots.weigh(node));
     }
   }

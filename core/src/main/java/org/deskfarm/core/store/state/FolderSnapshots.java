@@ -8,6 +8,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -28,9 +30,11 @@ import org.deskfarm.core.store.state.Clearance.Spot;
 import org.deskfarm.format.wire.FolderSnapshot;
 import org.deskfarm.format.wire.FoundSchema;
 import org.deskfarm.format.wire.KeepSchemas;
+import org.deskfarm.format.wire.KeptVersion;
 import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.SnapshotFact;
+import org.deskfarm.format.wire.SparedTables;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.VersionRead;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +110,8 @@ public final class FolderSnapshots {
     Clearance clearance = names.clearance(user);
     if (change.getRemove()) {
       remove(path, change.getName(), clearance);
+    } else if (!(change.getSpare() + change.getRelease()).isEmpty()) {
+      spare(governed(path, change.getName(), clearance), change);
     } else {
       create(path, change.getName(), clearance);
     }
@@ -326,6 +332,7 @@ public final class FolderSnapshots {
         .filter(file -> file.onlyInSnapshots)
         .distinct()
         .forEach(this::keeps);
+    adoptSpared();
   }
 
   static Map<SnapshotFact, Inode> read(Snapshot.Reader in) {
@@ -381,6 +388,7 @@ public final class FolderSnapshots {
     Clearance owners = names.clearance(new Identity(Identity.Role.USER, owner));
     var fact =
         SnapshotFact.newBuilder()
+            .setSpared(SparedTables.getDefaultInstance())
             .setOwnerCleared(Clearance.firstFailing(spot, owners::reads) == null);
     Inode copy = node.sharingFiles(owner);
     fact.getEntryBuilder()
@@ -394,15 +402,65 @@ public final class FolderSnapshots {
   }
 
   private void remove(String path, String name, Clearance clearance) {
-    Kept gone = kept.get(composed(path + "@" + name));
-    if (gone == null || !clearance.governs(gone.owner())) {
-      clearance.requireRead(path);
-      throw gone == null
-          ? new Refused(NOT_FOUND, path + " has no snapshot named " + name)
-          : notOwn(path, gone.owner());
-    }
+    Kept gone = governed(path, name, clearance);
     kept.remove(composed(gone.readAs()));
     release(gone);
+  }
+
+  private Kept governed(String path, String name, Clearance clearance) {
+    Kept found = kept.get(composed(path + "@" + name));
+    if (found == null || !clearance.governs(found.owner())) {
+      clearance.requireRead(path);
+      throw found == null
+          ? new Refused(NOT_FOUND, path + " has no snapshot named " + name)
+          : notOwn(path, found.owner());
+    }
+    return found;
+  }
+
+  private void spare(Kept snapshot, SnapshotChange change) {
+    Set<String> spared = new TreeSet<>(snapshot.fact.getSpared().getPathsList());
+    String table = change.getSpare();
+    spared.remove(change.getRelease());
+    if (!table.isEmpty()) {
+      if (!TableVersions.tablesIn(snapshot.readAs(), snapshot.node).containsKey(table)) {
+        throw new Refused(NOT_FOUND, snapshot.readAs() + " has no table " + table);
+      } else if (names.reservations.jobAt(table) != 0) {
+        throw new Refused(
+            EXISTS,
+            "job %d is erasing from %s already; cancel it, or wait"
+                .formatted(names.reservations.jobAt(table), table));
+      }
+      spared.add(table);
+    }
+    put(
+        snapshot.fact.toBuilder().setSpared(SparedTables.newBuilder().addAllPaths(spared)),
+        snapshot.node);
+  }
+
+  /** Release 0.6.0 noted them only in tables' heads, which a restore or a purge may take away. */
+  private void adoptSpared() {
+    List<Kept> old = kept.values().stream().filter(each -> !each.fact.hasSpared()).toList();
+    if (old.isEmpty()) {
+      return;
+    }
+    var all = new TableVersions(names);
+    Set<KeptVersion> noted = new HashSet<>();
+    all.tables.forEach(each -> noted.addAll(each.lineage().getKeptList()));
+    Map<String, SparedTables.Builder> spared = new HashMap<>();
+    old.forEach(each -> spared.put(each.readAs(), SparedTables.newBuilder()));
+    for (TableVersions.Found found : all.tables) {
+      Kept snapshot = found.snapshot();
+      SparedTables.Builder tables = snapshot == null ? null : spared.get(snapshot.readAs());
+      if (tables != null && noted.contains(found.asKept())) {
+        tables.addPaths(found.path());
+      }
+    }
+    old.forEach(
+        each ->
+            put(
+                each.fact.toBuilder().setSpared(requireNonNull(spared.get(each.readAs()))),
+                each.node));
   }
 
   /** Has the folder at a path in a snapshot changed, which only an erasure may do. */

@@ -264,6 +264,14 @@ public final class Inode {
     return twin;
   }
 
+  /** Another file of the same commit, in place of one that has no objects. */
+  Inode with(Manifest other) {
+    Inode file = file(owner, createdMillis, other).named(naming).paidBy(payer);
+    file.birth = birth;
+    file.preparation = preparation;
+    return file;
+  }
+
   /** Whether all under it has just its rights. Checks stop at such a folder, however large. */
   boolean isUniform() {
     if (uniform == null) {

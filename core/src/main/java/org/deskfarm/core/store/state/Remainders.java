@@ -13,10 +13,10 @@ import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.wire.BackupFolder;
 import org.deskfarm.format.wire.ErasureReport;
-import org.deskfarm.format.wire.KeptVersion;
 import org.deskfarm.format.wire.Remainder;
 import org.deskfarm.format.wire.Sweep;
 import org.deskfarm.format.wire.TableHead;
+import org.deskfarm.format.wire.TableLineage;
 import org.deskfarm.format.wire.TableRead;
 import org.deskfarm.format.wire.TableVersion;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,9 @@ public final class Remainders {
   private final Clearance clearance;
   private final String path;
   private final TableHead head;
+  private final TableLineage lineage;
   private final TableVersions all;
+  private final TableVersions.Found own;
   private final ErasureReport.Builder report = ErasureReport.newBuilder();
   private final Map<Remainder.Kind, Integer> counts = new EnumMap<>(Remainder.Kind.class);
   private final Sweep.Builder due = Sweep.newBuilder();
@@ -48,9 +50,16 @@ public final class Remainders {
       throw new Refused(INVALID, path + " is no declared table");
     }
     head = table.head();
+    lineage = head.getLineage();
     all = new TableVersions(names);
-    report.setErasures(all.erasuresOf(head.getLineage().getId()).size());
-    due.setTable(head.getLineage().getId()).setPath(path).setStoredBasis(report.getErasures());
+    own = all.at(table.node());
+    report.setErasures(all.erasuresOf(lineage).size());
+    due.setTable(lineage.getId() + lineage.getBranch())
+        .setPath(path)
+        .setStoredBasis(report.getErasures());
+    if (lineage.getErasuresCount() < report.getErasures()) {
+      add(Remainder.Kind.BEHIND, own);
+    }
     addVersions();
     if (report.getErasures() > 0) {
       addNamesakes();
@@ -87,38 +96,34 @@ public final class Remainders {
   private void addVersions() {
     for (TableVersions.Found found : all.tables) {
       TableHead other = found.table().head();
-      if (other.getLineage().getId() != due.getTable()) {
+      if (other.getLineage().getId() != lineage.getId()) {
         if (other.getMadeFromList().stream().anyMatch(this::isOutdated)) {
           add(found.trashed() == null ? Remainder.Kind.OUTPUT : Remainder.Kind.TRASH, found);
         }
-      } else if (found.trashed() == null) {
+      } else if (found.trashed() == null && all.isOf(found, own)) {
         addVersion(found, other);
-      } else if (all.isBehind(other.getLineage())) {
-        add(Remainder.Kind.TRASH, found);
+      } else if (found.lacks(lineage)) {
+        add(found.trashed() == null ? Remainder.Kind.COPY : Remainder.Kind.TRASH, found);
       }
     }
   }
 
   private void addVersion(TableVersions.Found found, TableHead other) {
     FolderSnapshots.Kept snapshot = found.snapshot();
-    boolean strays = !found.table().strays().isEmpty();
-    if (all.isBehind(other.getLineage()) || (strays && report.getErasures() > 0)) {
-      var kept = KeptVersion.newBuilder().setPath(found.path()).setCommit(other.getCommit());
-      add(
-          head.getLineage().getKeptList().contains(kept.build())
-              ? Remainder.Kind.KEPT_VERSION
-              : Remainder.Kind.VERSION,
-          found);
+    boolean spared = all.isSpared(found);
+    if (found.lacks(lineage)) {
+      add(spared ? Remainder.Kind.KEPT_VERSION : Remainder.Kind.VERSION, found);
     }
     if (clearance.governs(found.node().owner) && isShown(found) && found.table().whole() != null) {
       report.addVersions(
-          found.path().equals(path) ? 0 : report.getVersionsCount(),
+          found.equals(own) ? 0 : report.getVersionsCount(),
           TableVersion.newBuilder()
               .setPath(found.path())
               .setCommit(other.getCommit())
               .setLineage(other.getLineage())
               .setSnapshot(snapshot == null ? "" : snapshot.readAs())
-              .setHasStrays(strays));
+              .setSpared(spared)
+              .setHasStrays(!found.table().strays().isEmpty()));
     }
   }
 
@@ -145,7 +150,7 @@ public final class Remainders {
       found = way == null ? null : tree.find(way);
     }
     TableFolder table = TableFolder.of(found);
-    return found != null && (table == null || table.lineage().getId() != due.getTable());
+    return found != null && (table == null || table.lineage().getId() != lineage.getId());
   }
 
   private void addCopies() {
@@ -155,7 +160,7 @@ public final class Remainders {
         add(found.trashed() == null ? Remainder.Kind.OUTPUT : Remainder.Kind.TRASH, found);
       }
     }
-    String staged = Paths.name(TableNames.stagingPrefix(due.getTable()));
+    String staged = Paths.name(TableNames.stagingPrefix(lineage.getId()));
     names
         .get(Paths.ROOT)
         .children()
@@ -204,7 +209,7 @@ public final class Remainders {
   }
 
   private boolean isOutdated(TableRead read) {
-    return read.getTable() == due.getTable() && read.getErasures() < report.getErasures();
+    return TableReads.isOutdated(read, lineage);
   }
 
   private void add(Remainder.Kind kind, TableVersions.Found found) {

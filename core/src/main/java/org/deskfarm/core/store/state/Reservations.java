@@ -3,7 +3,9 @@ package org.deskfarm.core.store.state;
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -11,17 +13,31 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.StoreFact;
+import org.deskfarm.format.wire.TableWrite;
+import org.jspecify.annotations.Nullable;
 
 /** The names that running jobs have reserved for their outputs. */
 final class Reservations {
   private final NavigableMap<String, Reservation> byPath = new TreeMap<>();
 
+  /** The paths that erasures have reserved, by their jobs. */
+  private final Map<Long, String> erasures = new HashMap<>();
+
   void add(Reservation reservation) {
+    if (reservation.getTable() == TableWrite.ERASES_FROM_TABLE) {
+      erasures.put(reservation.getJob(), reservation.getPath());
+    }
     byPath.put(reservation.getPath(), reservation);
   }
 
   Reservation remove(String path) {
-    return requireNonNull(byPath.remove(path));
+    Reservation ended = requireNonNull(byPath.remove(path));
+    erasures.remove(ended.getJob(), path);
+    return ended;
+  }
+
+  @Nullable String erasedBy(long job) {
+    return erasures.get(job);
   }
 
   /** The job that has reserved just this name, or 0. */

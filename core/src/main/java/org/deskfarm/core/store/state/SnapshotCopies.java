@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -79,6 +80,7 @@ public final class SnapshotCopies {
     markTwinned(snapshot.node());
     Inode copy =
         snapshot.node().twin(copied.getOwner(), catalogue.clock.date).paidBy(copied.getPayer());
+    TableBranches.separate(names, copied.getPath(), copy, List.of());
     copy.sharedLike(names.find(copied.getPath()));
     copy.files().forEach(file -> file.packed().forEachObject(catalogue.holdings::hold));
     names.attach(copied.getPath(), copy, copied.getOwner(), false);

@@ -6,10 +6,13 @@ import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.declared.ChangeColumns;
@@ -28,7 +31,7 @@ import org.deskfarm.format.wire.TableWrite;
  */
 public final class TableCommits {
   /** What a commit has taken out goes to the trash under this name, as one thing. */
-  private static final String REPLACED = "_replaced";
+  static final String REPLACED = "_replaced";
 
   /**
    * What a job's tasks have written for a change.
@@ -85,6 +88,7 @@ public final class TableCommits {
     TableLineage next = change.getLineage();
     if (ChangeColumns.erases(change)) {
       return next.getId() == old.getId()
+          && next.getBranch() == old.getBranch()
           && new HashSet<>(next.getErasuresList()).containsAll(old.getErasuresList());
     }
     return change.hasLineage()
@@ -115,6 +119,8 @@ public final class TableCommits {
           FORBIDDEN,
           "%s belongs to %s; only its owner or an administrator may erase from it"
               .formatted(path, ownerAt(path)));
+    } else if (erases && isSpared(path)) {
+      throw new Refused(FORBIDDEN, path + " is spared by --keep-in, until --release");
     } else if (names.reservations.jobAt(path) != 0) {
       long writer = names.reservations.jobAt(path);
       throw new Refused(
@@ -127,9 +133,37 @@ public final class TableCommits {
     names.reservations.checkFree(path, clearance);
   }
 
+  private boolean isSpared(String path) {
+    Inode version = names.snapshots.find(path);
+    if (version == null || !TableFolder.is(version)) {
+      return false;
+    }
+    var all = new TableVersions(names);
+    return all.isSpared(all.at(version));
+  }
+
+  /** The size of the table from which this job erases, or empty if it is another kind of job. */
+  public OptionalLong erasedBy(long job) {
+    String path = names.reservations.erasedBy(job);
+    Inode table = path == null ? null : names.findReadable(path);
+    return table == null ? OptionalLong.empty() : OptionalLong.of(table.toEntry("").getSize());
+  }
+
+  /** An erasure only writes rows anew, so whoever pays for most of them goes on paying. */
+  private String payerAt(String path, String submitter) {
+    Inode table = names.findReadable(path);
+    if (table == null || names.reservations.at(path).getTable() != TableWrite.ERASES_FROM_TABLE) {
+      return submitter;
+    }
+    Map<String, Long> sizes = new TreeMap<>();
+    table.files().forEach(file -> sizes.merge(file.payer, file.packed().size(), Long::sum));
+    return Collections.max(sizes.entrySet(), Map.Entry.comparingByValue()).getKey();
+  }
+
   /** The table may have gone since, and the job then fails. */
   CommitDraft draft(String path, String submitter, List<NamedFile> files, Preparation preparation) {
     String owner = ownerAt(path);
+    String payer = payerAt(path, submitter);
     long date = names.clock.dateOf(preparation);
     Inode arriving = Inode.folder(owner, date);
     files.forEach(
@@ -146,7 +180,7 @@ public final class TableCommits {
             (name, node) ->
                 nodes.put(
                     Paths.join(path, name),
-                    node.draftedAs(owner, date, preparation.getNumber()).paidBy(submitter)));
+                    node.draftedAs(owner, date, preparation.getNumber()).paidBy(payer)));
     return new CommitDraft(nodes);
   }
 
@@ -167,9 +201,9 @@ public final class TableCommits {
           tree -> draft.nodes().forEach((at, node) -> tree.attach(at, node, node.owner, false)));
       discardStrays(path);
       names.get(path).origin = new Inode.Origin(reservation.getJob(), false);
-    }
-    if (reservation.getTable() == TableWrite.ERASES_FROM_TABLE) {
-      purgeVersions(requireNonNull(TableFolder.of(names.findReadable(path))).lineage().getId());
+      if (reservation.getTable() == TableWrite.ERASES_FROM_TABLE) {
+        purgeVersions(path);
+      }
     }
     holdings.published(draft, preparation);
   }
@@ -204,15 +238,10 @@ public final class TableCommits {
   }
 
   /** What a commit has replaced has a head too, so it is found wherever the table has been. */
-  private void purgeVersions(long id) {
-    List<Trash.Item> versions =
-        names.trash.items().stream()
-            .filter(
-                item -> {
-                  TableFolder version = TableFolder.of(item.node());
-                  return version != null && version.lineage().getId() == id;
-                })
-            .toList();
-    names.trash.inOneSweep(versions, names.trash::purge);
+  private void purgeVersions(String path) {
+    var all = new TableVersions(names);
+    names.trash.inOneSweep(
+        all.doomedBy(all.at(names.get(path))),
+        version -> names.trash.purge(requireNonNull(version.trashed()), version.path()));
   }
 }

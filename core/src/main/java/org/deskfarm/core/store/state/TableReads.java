@@ -8,6 +8,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.TableHead;
+import org.deskfarm.format.wire.TableLineage;
 import org.deskfarm.format.wire.TableRead;
 
 /** Which versions of declared tables some rows came from, so that an erasure can name them. */
@@ -20,24 +21,39 @@ public final class TableReads {
 
   private TableReads() {}
 
-  /** One for each table: the version that had had the fewest erasures. */
+  /** One for each branch of each table: the version that had had the fewest erasures. */
   public static List<TableRead> oldest(Stream<TableRead> reads) {
-    Map<Long, TableRead> byTable = new TreeMap<>();
+    Map<TableRead, TableRead> byBranch =
+        new TreeMap<>(
+            Comparator.comparingLong(TableRead::getTable).thenComparingLong(TableRead::getBranch));
     reads.forEach(
         read ->
-            byTable.merge(
-                read.getTable(),
-                read,
-                BinaryOperator.minBy(Comparator.comparingInt(TableRead::getErasures))));
-    return List.copyOf(byTable.values());
+            byBranch.merge(
+                read, read, BinaryOperator.minBy(Comparator.comparingInt(TableRead::getErasures))));
+    return List.copyOf(byBranch.values());
+  }
+
+  /** Whether it may have given rows that have been erased from this table. */
+  static boolean isOutdated(TableRead read, TableLineage table) {
+    TableRead now = of(table);
+    return read.getTable() == now.getTable()
+        && (read.getErasures() < now.getErasures()
+            || (now.getErasures() > 0
+                && (read.getLatest() == 0
+                    ? now.getBranch() != 0
+                    : read.getLatest() != now.getLatest())));
+  }
+
+  static TableRead of(TableLineage lineage) {
+    return TableRead.newBuilder()
+        .setTable(lineage.getId())
+        .setBranch(lineage.getBranch())
+        .setErasures(lineage.getErasuresCount())
+        .setLatest(lineage.getErasuresCount() == 0 ? 0 : lineage.getErasuresList().getLast())
+        .build();
   }
 
   static Stream<TableRead> of(TableHead head) {
-    TableRead own =
-        TableRead.newBuilder()
-            .setTable(head.getLineage().getId())
-            .setErasures(head.getLineage().getErasuresCount())
-            .build();
-    return Stream.concat(Stream.of(own), head.getMadeFromList().stream());
+    return Stream.concat(Stream.of(of(head.getLineage())), head.getMadeFromList().stream());
   }
 }

@@ -165,6 +165,31 @@ public final class Trash {
     destroy(item.node);
   }
 
+  /** Purges what an item has at a path, and leaves it the rest. */
+  void purge(Item item, String path) {
+    List<String> way = Paths.names(path.substring(item.path.length()));
+    if (way.isEmpty()) {
+      purge(item);
+      return;
+    }
+    List<Inode> parts = new ArrayList<>();
+    renew(
+        each -> {
+          if (!each.equals(item)) {
+            return each;
+          }
+          parts.add(each.node.detach(way));
+          return new Item(
+              each.path, each.node, each.expires, each.replaced, each.closures, each.leftAt);
+        });
+    parts.forEach(this::destroy);
+  }
+
+  /** Those that came after it. */
+  List<Item> after(Item item) {
+    return items.stream().dropWhile(each -> !each.equals(item)).skip(1).toList();
+  }
+
   void destroy(Inode node) {
     // No job has a state as its input, and each night's commit destroys one.
     if (!node.isKeptState()) {

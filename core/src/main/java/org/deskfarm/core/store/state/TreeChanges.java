@@ -103,9 +103,12 @@ final class TreeChanges {
     String to = restore.getToFolder() ? inFolder(typed, path, item.node()) : typed;
     String parentOwner = parentOwner(to, item.node(), user);
     checkFits(to, item.node(), user, parentOwner);
+    TableVersions.requireErasuresKept(names, item);
+    List<Trash.Item> later = to.equals(path) ? List.of() : names.trash.after(item);
     names.trash.followRestore(item, to);
     names.trash.take(item);
     Inode node = to.equals(path) ? item.node() : renamed(item.node());
+    TableBranches.separate(names, to, node, later);
     var arrival = new Arrival(names, names.clearance(user), to, node);
     if (to.equals(path)
         && names.find(Paths.parent(path)) == null

@@ -78,6 +78,8 @@ public final class TypedStore {
               .setPath(path)
               .setName("q")
               .setRemove(!verb.equals("snapshot"));
+      case "revert" ->
+          record.setSnapshotCopied(new SnapshotCopies(catalogue).decide(path, "q", user));
       case "group", "ungroup" -> {
         var change = GroupChange.newBuilder().setRemove(!verb.equals("group"));
         change.getGroupBuilder().setName(path).addAllMembers(rest);
@@ -136,7 +138,11 @@ public final class TypedStore {
     catalogue.publish(output, user.name(), List.of(part), Preparation.getDefaultInstance());
   }
 
-  private StoreReply apply(Identity user, StoreRecord.Builder record) {
+  void tick() {
+    catalogue.setDate(++time);
+  }
+
+  StoreReply apply(Identity user, StoreRecord.Builder record) {
     return catalogue.apply(record.build(), user, ++time).getStore();
   }
 }
