@@ -169,7 +169,9 @@ final class PieceReceiver implements AutoCloseable {
       }
     }
     batch.clear();
-    untold.forEach(whole -> arrivals.arrived(whole.run, whole.pieces));
+    for (Whole whole : untold) {
+      arrivals.arrived(whole.run, whole.pieces);
+    }
     untold.clear();
     flushedAt = System.nanoTime();
   }

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.deskfarm.format.object.DamagedObjectException;
@@ -42,7 +42,7 @@ public final class RunReader implements Closeable {
      * @param run its place among those that were asked for
      * @param pieces in the order of the sections that were asked for. They lack only the digest
      */
-    void arrived(int run, List<Extent.Builder> pieces);
+    void arrived(int run, List<Extent.Builder> pieces) throws IOException;
   }
 
   private final Holders holders;
@@ -102,11 +102,7 @@ public final class RunReader implements Closeable {
    * @throws BulkStream.Broken if the home fails; any other exception is this peer's own fault
    */
   public void copy(
-      Contact home,
-      ReadGathered range,
-      int section,
-      LongConsumer progress,
-      Consumer<Extent> arrived)
+      Contact home, ReadGathered range, int section, LongConsumer progress, Arrivals arrived)
       throws IOException, InterruptedException {
     try (BulkStream stream = holders.open(home, TransferRequest.newBuilder().setGathered(range))) {
       GatheredRuns runs = GatheredRuns.parseFrom(stream.receiveMessage());
@@ -114,7 +110,7 @@ public final class RunReader implements Closeable {
       Arrays.setAll(objects, runs::getObjects);
       Arrivals arrivals =
           (run, pieces) ->
-              arrived.accept(pieces.getFirst().setDigest(runs.getDigests(run)).build());
+              arrived.arrived(run, List.of(pieces.getFirst().setDigest(runs.getDigests(run))));
       try (var receiver =
           new PieceReceiver(stream, files, this::place, new int[] {section}, progress, arrivals)) {
         receiver.receive(objects);
@@ -140,6 +136,18 @@ public final class RunReader implements Closeable {
       stream.close();
       holders.reportDamage(holder, e);
     }
+  }
+
+  /** Puts the caller's own bytes among a section's pieces, and returns where. */
+  public Extent append(int section, ByteBuffer bytes) throws IOException {
+    int length = bytes.remaining();
+    Path file = place(section, length);
+    long position = files.append(file, length, sink -> sink.accept(bytes));
+    return Extent.newBuilder()
+        .setFile(file.toString())
+        .setPosition(position)
+        .setLength(length)
+        .build();
   }
 
   /** No read may be writing to the file. */

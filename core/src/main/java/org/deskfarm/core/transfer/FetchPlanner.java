@@ -2,17 +2,18 @@ package org.deskfarm.core.transfer;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.deskfarm.format.topology.Floors;
@@ -26,16 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a peer that gathers some ranges of one band reads next, and from whom. It reads the
- * lists of the band's runs, and keeps account of the pieces that have arrived. It does no reading
- * itself, and is not safe for several threads.
+ * lists of the band's runs, and keeps account of which pieces have arrived, but not of where they
+ * lie. It does no reading itself, and is not safe for several threads.
  *
  * <p>A run is known by its digest, so the pieces of a map that ran again with the same output stay
  * good. A read that stands still is overtaken by reads from the runs' other holders. A range that
  * another home has is {@linkplain RangeCopy copied} first, and only the rest is read from the runs.
- *
- * @param <P> where a piece has been put
  */
-public final class FetchPlanner<P> {
+public final class FetchPlanner {
   /** So that a request stays small, and the leader's work for it too. */
   public static final int MOST_WANTED = 200;
 
@@ -65,14 +64,20 @@ public final class FetchPlanner<P> {
     public final Contact holder;
     public final List<Want> wants = new ArrayList<>();
     private final Holder from;
+    private final int turn;
+
+    /** The distinct lists of ranges, which its wants share. */
+    private final Map<List<Integer>, List<Integer>> rangeLists = new HashMap<>();
+
     private long advancedAt;
     private boolean overtaken;
 
     /** The leader no longer lists its holder for some of its runs. */
     private boolean outdated;
 
-    private Read(Holder from, long now) {
+    private Read(Holder from, int turn, long now) {
       this.from = from;
+      this.turn = turn;
       holder = from.contact;
       advancedAt = now;
     }
@@ -119,10 +124,8 @@ public final class FetchPlanner<P> {
   private long reportedAt = Long.MIN_VALUE / 2;
   private final Map<String, Holder> holdersByName = new HashMap<>();
 
-  private final Map<Long, Run> runs = new LinkedHashMap<>();
-
-  /** By range, then by digest. */
-  private final NavigableMap<Integer, Map<Long, P>> held = new TreeMap<>();
+  private final Long2ObjectMap<Run> runs = new Long2ObjectLinkedOpenHashMap<>();
+  final PieceAccount account = new PieceAccount();
 
   // The runs of which some piece is missing; those of them that need a holder; and that have none.
   private final Set<Run> lacking = new LinkedHashSet<>();
@@ -165,7 +168,8 @@ public final class FetchPlanner<P> {
 
   public void heard(RunListing news) {
     if (lists.heard(news)) {
-      List.copyOf(runs.keySet()).forEach(this::forget);
+      runs.values().forEach(this::settle);
+      runs.clear();
     }
   }
 
@@ -193,7 +197,7 @@ public final class FetchPlanner<P> {
 
   /** Call it before the range is first {@linkplain #gather named}. */
   public void copyFrom(int range, Contact home) {
-    if (held.putIfAbsent(range, new HashMap<>()) == null) {
+    if (account.add(range)) {
       awaitedCopies.put(range, new RangeCopy(range, home));
     }
   }
@@ -216,11 +220,8 @@ public final class FetchPlanner<P> {
     copy.advanced(moreBytes, now);
   }
 
-  public void arrived(RangeCopy copy, long digest, P piece) {
-    Map<Long, P> range = held.get(copy.range);
-    if (range != null) {
-      range.putIfAbsent(digest, piece);
-    }
+  public void arrived(RangeCopy copy, long digest) {
+    account.copied(digest, copy.range);
   }
 
   /** Whether or not it brought everything. */
@@ -230,28 +231,38 @@ public final class FetchPlanner<P> {
   }
 
   private void stopAwaiting(RangeCopy copy) {
-    awaitedCopies.remove(copy.range, copy);
+    if (awaitedCopies.remove(copy.range, copy)) {
+      account.open(copy.range);
+    }
     runs.values().forEach(this::review);
   }
 
-  /** By digest, all that is here of a range, for another home to copy. */
-  public Map<Long, P> gathered(int range) {
-    return new TreeMap<>(held.getOrDefault(range, Map.of()));
+  /** The digests of all that is here of a range, for another home to copy. */
+  public long[] gathered(int range) {
+    return account.digests(range).sorted().toArray();
   }
 
   /** Names the ranges to fetch. The pieces of all others are forgotten. */
   public void gather(Set<Integer> ranges) {
-    boolean more = !held.keySet().containsAll(ranges);
-    held.keySet().retainAll(ranges);
+    boolean fewer = account.retain(ranges);
     awaitedCopies.keySet().retainAll(ranges);
-    ranges.forEach(range -> held.computeIfAbsent(range, _ -> new HashMap<>()));
-    List.copyOf(more ? runs.values() : lacking).forEach(this::review);
+    boolean more = false;
+    for (int range : ranges) {
+      if (account.add(range)) {
+        account.open(range);
+        more = true;
+      }
+    }
+    if (more) {
+      runs.values().forEach(this::review);
+    } else if (fewer) {
+      List.copyOf(lacking).forEach(this::review);
+    }
   }
 
-  /** Fetches some pieces of a range afresh, and returns whether there were any such. */
-  public boolean drop(int range, Predicate<P> spoilt) {
-    Map<Long, P> pieces = held.get(range);
-    if (pieces == null || !pieces.values().removeIf(spoilt)) {
+  /** Fetches a range's pieces of some digests afresh, and returns whether it had any such. */
+  public boolean drop(int range, LongPredicate spoilt) {
+    if (!account.drop(range, spoilt)) {
       return false;
     }
     runs.values().forEach(this::review);
@@ -260,25 +271,23 @@ public final class FetchPlanner<P> {
 
   /** The ranges that are gathered, or that a read is still bringing. */
   public Set<Integer> rangesInUse() {
-    Set<Integer> ranges = new HashSet<>(held.keySet());
-    reads.forEach(read -> read.wants.forEach(want -> ranges.addAll(want.ranges)));
+    Set<Integer> ranges = new HashSet<>(account.ranges());
+    reads.forEach(read -> read.rangeLists.values().forEach(ranges::addAll));
     copies.forEach(copy -> ranges.add(copy.range));
     return ranges;
   }
 
   /** Whether the range has its piece of every run of the band. */
   public boolean whole(int range) {
-    Map<Long, P> pieces = held.get(range);
     return lists.complete()
-        && pieces != null
+        && account.ranges().contains(range)
         && !awaitedCopies.containsKey(range)
-        && lacking.stream().allMatch(run -> pieces.containsKey(run.digest));
+        && lacking.stream().allMatch(run -> account.has(range, run.digest));
   }
 
-  /** Of a range that is whole. Their order doesn't matter, since the merge breaks every tie. */
-  public List<P> pieces(int range) {
-    Map<Long, P> pieces = requireNonNull(held.get(range));
-    return runs.keySet().stream().map(digest -> requireNonNull(pieces.get(digest))).toList();
+  /** The digests of the band's runs. Their order doesn't matter: the merge breaks every tie. */
+  public long[] listed() {
+    return runs.keySet().toLongArray();
   }
 
   /**
@@ -335,15 +344,10 @@ public final class FetchPlanner<P> {
     read.advancedAt = now;
   }
 
-  /** {@code pieces} are in the order of the want's ranges. */
-  public void arrived(Read read, Want want, List<P> pieces, long now) {
+  /** All of the want's pieces are here. */
+  public void arrived(Read read, Want want, long now) {
     advanced(read, now);
-    for (int i = 0; i < pieces.size(); i++) {
-      Map<Long, P> range = held.get(want.ranges.get(i));
-      if (range != null) {
-        range.putIfAbsent(want.digest, pieces.get(i));
-      }
-    }
+    account.read(want.digest, read.turn);
     Run run = runs.get(want.digest);
     if (run != null) {
       detach(run);
@@ -412,7 +416,7 @@ public final class FetchPlanner<P> {
   }
 
   private void review(Run run) {
-    if (missing(run).isEmpty()) {
+    if (!account.lacks(run.digest)) {
       settle(run);
       return;
     }
@@ -438,17 +442,6 @@ public final class FetchPlanner<P> {
       run.holder.queue.remove(run);
       run.holder = null;
     }
-  }
-
-  private List<Integer> missing(Run run) {
-    List<Integer> missing = new ArrayList<>();
-    held.forEach(
-        (range, pieces) -> {
-          if (!pieces.containsKey(run.digest) && !awaitedCopies.containsKey(range)) {
-            missing.add(range);
-          }
-        });
-    return missing;
   }
 
   private void assign(Run run, long now) {
@@ -494,18 +487,19 @@ public final class FetchPlanner<P> {
   }
 
   private Read start(Holder holder, long now) {
-    var read = new Read(holder, now);
+    var read = new Read(holder, account.lastTurn(), now);
     Iterator<Run> queue = holder.queue.iterator();
     while (queue.hasNext() && read.wants.size() < MOST_RUNS_PER_READ) {
       Run run = queue.next();
       queue.remove();
-      List<Integer> missing = missing(run);
+      List<Integer> missing = account.missing(run.digest);
       if (missing.isEmpty()) {
         // A copy that had been given up has brought it meanwhile.
         run.holder = null;
         settle(run);
       } else {
-        read.wants.add(new Want(run.digest, run.object, missing));
+        List<Integer> shared = read.rangeLists.computeIfAbsent(missing, _ -> missing);
+        read.wants.add(new Want(run.digest, run.object, shared));
       }
     }
     holder.read = read;

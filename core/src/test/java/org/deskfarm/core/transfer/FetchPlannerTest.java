@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.ListHead;
 import org.deskfarm.format.wire.ListPage;
@@ -25,8 +30,12 @@ class FetchPlannerTest {
   private final List<ByteString> pages = new ArrayList<>();
   private long listing;
   private final Set<String> suspects = new HashSet<>();
-  private final FetchPlanner<Long> planner =
-      new FetchPlanner<>(1, 0, contact("self", "up"), suspects::contains, new SplittableRandom(1));
+
+  /** By digest, the object that its pieces last came from. */
+  private final Map<Long, Long> objects = new HashMap<>();
+
+  private final FetchPlanner planner =
+      new FetchPlanner(1, 0, contact("self", "up"), suspects::contains, new SplittableRandom(1));
 
   @BeforeEach
   void gatherOneRange() {
@@ -45,7 +54,7 @@ class FetchPlannerTest {
     finish(read);
     assertThat(planner.whole(3)).isFalse();
     learn(1, true, ListPage.newBuilder());
-    assertThat(planner.pieces(3)).containsExactly(100L, 200L);
+    assertThat(pieces(3)).containsExactly(100L, 200L);
     assertThat(planner.whole(3)).isTrue();
   }
 
@@ -83,7 +92,7 @@ class FetchPlannerTest {
 
     assertThat(missed(2_000)).isEmpty();
     assertThat(planner.report(9_000)).isNull();
-    assertThat(planner.pieces(3)).containsExactly(101L);
+    assertThat(pieces(3)).containsExactly(101L);
   }
 
   @Test
@@ -97,7 +106,7 @@ class FetchPlannerTest {
     learn(2, true, ListPage.newBuilder().addShelves(run(10, 300, FAR)));
 
     assertThat(planner.plan(0, true)).isEmpty();
-    assertThat(planner.pieces(3)).containsExactly(100L);
+    assertThat(pieces(3)).containsExactly(100L);
   }
 
   @Test
@@ -131,7 +140,7 @@ class FetchPlannerTest {
     planner.answered(second, EncodedPages.answer(second.request, pages), 2_000);
 
     finish(onlyRead(2_000));
-    assertThat(planner.pieces(3)).containsExactly(100L);
+    assertThat(pieces(3)).containsExactly(100L);
     assertThat(planner.whole(3)).isTrue();
   }
 
@@ -174,13 +183,14 @@ class FetchPlannerTest {
     assertThat(planner.plan(0, true)).isEmpty();
     assertThat(planner.whole(4)).isFalse();
 
-    planner.arrived(copy, 10, 100L);
+    objects.put(10L, 100L);
+    planner.arrived(copy, 10);
     planner.ended(copy);
     assertThat(planner.whole(4)).isFalse();
     finish(onlyRead(0));
 
     assertThat(planner.whole(4)).isTrue();
-    assertThat(planner.pieces(4)).containsExactly(100L, 200L);
+    assertThat(pieces(4)).containsExactly(100L, 200L);
   }
 
   @Test
@@ -205,10 +215,96 @@ class FetchPlannerTest {
         ListPage.newBuilder().addShelves(run(10, 100, NEAR)).addShelves(run(20, 200, NEAR)));
     finish(onlyRead(0));
 
-    assertThat(planner.drop(3, piece -> piece == 200)).isTrue();
+    assertThat(planner.drop(3, digest -> digest == 20)).isTrue();
 
     assertThat(planner.whole(3)).isFalse();
     assertThat(onlyRead(0).wants).extracting(FetchPlanner.Want::object).containsExactly(200L);
+  }
+
+  @Test
+  void listingWholeRunsAgainLooksAtNoRangeAlsoUnderANewLeader() {
+    planner.gather(IntStream.range(0, 1_000).boxed().collect(Collectors.toSet()));
+    var page = ListPage.newBuilder();
+    IntStream.rangeClosed(1, 200).forEach(digest -> page.addShelves(run(digest, digest, NEAR)));
+    learn(1, true, page);
+    assertThat(planner.account.lookups).isLessThanOrEqualTo(200);
+    finish(onlyRead(0));
+    long before = planner.account.lookups;
+
+    learn(1, true, page);
+    learn(2, true, page);
+
+    assertThat(planner.whole(999)).isTrue();
+    assertThat(planner.account.lookups).isEqualTo(before);
+  }
+
+  /** The test's own record is a plain set of pieces for each range. */
+  @Test
+  void whateverHappensARangeIsWholeOnlyWithEveryPieceAndBecomesSo() {
+    for (int seed = 0; seed < 200; seed++) {
+      var random = new SplittableRandom(seed);
+      Map<Integer, Set<Long>> here = new HashMap<>();
+      List<FetchPlanner.Read> reads = new ArrayList<>();
+      List<RangeCopy> copies = new ArrayList<>();
+      planner.gather(Set.of());
+      learn(listing + 1, true, ListPage.newBuilder());
+      for (int step = 0; step < 200 || !reads.isEmpty() || !copies.isEmpty(); step++) {
+        int range = random.nextInt(5);
+        long digest = random.nextLong(12);
+        switch (step < 200 ? random.nextInt(9) : 7 + step % 2) {
+          case 0 ->
+              learn(
+                  listing,
+                  true,
+                  ListPage.newBuilder().addShelves(run(digest, 1, digest % 2 == 0 ? NEAR : FAR)));
+          case 1 -> learn(listing, true, ListPage.newBuilder().addRevoked(digest));
+          case 2 -> here.remove(range);
+          case 3 -> here.putIfAbsent(range, new HashSet<>());
+          case 4 -> {
+            planner.copyFrom(range, FAR);
+            here.putIfAbsent(range, new HashSet<>());
+          }
+          case 5 -> {
+            planner.drop(range, each -> each % 3 == digest % 3);
+            here.getOrDefault(range, new HashSet<>()).removeIf(each -> each % 3 == digest % 3);
+          }
+          case 6 ->
+              copies.forEach(
+                  copy -> {
+                    planner.arrived(copy, digest);
+                    here.getOrDefault(copy.range, new HashSet<>()).add(digest);
+                  });
+          case 7 -> {
+            copies.forEach(planner::ended);
+            copies.clear();
+          }
+          default -> {
+            if (!reads.isEmpty()) {
+              FetchPlanner.Read read = reads.remove(random.nextInt(reads.size()));
+              finish(read);
+              read.wants.forEach(
+                  want ->
+                      want.ranges()
+                          .forEach(
+                              each -> here.getOrDefault(each, new HashSet<>()).add(want.digest())));
+            }
+          }
+        }
+        planner.gather(new TreeSet<>(here.keySet()));
+        copies.addAll(planner.copies(0, true));
+        reads.addAll(planner.plan(0, true));
+        here.forEach(
+            (each, pieces) -> {
+              assertThat(pieces)
+                  .containsAll(Arrays.stream(planner.gathered(each)).boxed().toList());
+              assertThat(
+                      !planner.whole(each)
+                          || Arrays.stream(planner.listed()).allMatch(pieces::contains))
+                  .isTrue();
+            });
+      }
+      assertThat(here.keySet()).as("seed " + seed).allMatch(planner::whole);
+    }
   }
 
   private RangeCopy copyRangeFour() {
@@ -224,9 +320,15 @@ class FetchPlannerTest {
   }
 
   /** A piece is the id of the object that it came from. */
+  private List<Long> pieces(int range) {
+    assertThat(planner.gathered(range)).contains(planner.listed());
+    return Arrays.stream(planner.listed()).mapToObj(objects::get).toList();
+  }
+
   private void finish(FetchPlanner.Read read) {
     for (FetchPlanner.Want want : read.wants) {
-      planner.arrived(read, want, Collections.nCopies(want.ranges().size(), want.object()), 0);
+      objects.put(want.digest(), want.object());
+      planner.arrived(read, want, 0);
     }
     planner.ended(read, false, 0);
   }

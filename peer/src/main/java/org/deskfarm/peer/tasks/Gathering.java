@@ -3,7 +3,6 @@ package org.deskfarm.peer.tasks;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,13 +12,19 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.transfer.FetchPlanner;
@@ -48,6 +53,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Gathers this peer's ranges of one band while the job's maps still run, without taking a slot. A
  * thread watches over the reads that the {@link FetchPlanner} decides on.
+ *
+ * <p>The lock may be held for as long as the disk takes, so the loop never takes it: {@link #order}
+ * and {@link #heard} only post, and whoever next has the lock sees to that first.
  */
 final class Gathering implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Gathering.class);
@@ -69,16 +77,19 @@ final class Gathering implements AutoCloseable {
   private final Path folder;
   private final PieceMemory.Folder memory;
   private final RunReader reader;
+  private final PiecePlaces places;
   private final AtomicLong fetchedBytes = new AtomicLong();
   private final Transfers transfers;
   private final PooledThread supervisor;
 
-  private final ReentrantLock lock = new ReentrantLock();
-  private final Condition toPlan = lock.newCondition();
+  private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
+  private final Semaphore toPlan = new Semaphore(0);
+
+  final ReentrantLock lock = new ReentrantLock();
   private final Condition gathered = lock.newCondition();
 
   // Guarded by lock.
-  private final FetchPlanner<Extent> planner;
+  private final FetchPlanner planner;
   private final Set<Integer> files = new HashSet<>();
 
   /** By attempt, the range that it reduces. */
@@ -89,7 +100,7 @@ final class Gathering implements AutoCloseable {
   private boolean rangesChanged;
   private boolean closed;
   private boolean reporting;
-  private int waiting;
+  private final List<Integer> awaited = new ArrayList<>();
   private @Nullable IOException failure;
 
   Gathering(
@@ -106,19 +117,19 @@ final class Gathering implements AutoCloseable {
     this.requests = requests;
     this.folder = folder;
     planner =
-        new FetchPlanner<>(
-            job, band.getNumber(), self, transfers::isSuspect, new SplittableRandom());
+        new FetchPlanner(job, band.getNumber(), self, transfers::isSuspect, new SplittableRandom());
     reader =
         transfers.runReader(
             section -> onDisk(fileNumber(section)),
             (section, length) -> memory.take(fileNumber(section), length));
+    places = new PiecePlaces(reader::append);
     this.transfers = transfers;
     supervisor = PooledThread.start(this::supervise);
   }
 
   /** Names the ranges to fetch ahead of their reduces. */
   void order(List<Integer> ranges, List<RangeSource> sources) {
-    change(
+    post(
         () -> {
           sources.forEach(source -> planner.copyFrom(source.getRange(), source.getHome()));
           ordered = ranges;
@@ -127,42 +138,35 @@ final class Gathering implements AutoCloseable {
   }
 
   void heard(RunListing news) {
-    change(() -> planner.heard(news));
+    post(() -> planner.heard(news));
   }
 
   /** One of a range's pieces could not be read. If none has vanished, any may be damaged. */
   void drop(int range) {
+    long[] digests = locked(() -> planner.gathered(range));
+    List<Extent> found = places.find(section(range), digests);
+    fetchAgain(range, found.size() < digests.length ? notAmong(found) : _ -> true);
+  }
+
+  private static LongPredicate notAmong(List<Extent> found) {
+    Set<Long> digests = found.stream().map(Extent::getDigest).collect(Collectors.toSet());
+    return digest -> !digests.contains(digest);
+  }
+
+  private void fetchAgain(int range, LongPredicate spoilt) {
     change(
         () -> {
-          if (!dropVanished(range)) {
-            planner.drop(range, _ -> true);
+          try {
+            reader.forgetRemoved();
+          } catch (IOException e) {
+            fail(e);
           }
+          planner.drop(range, spoilt);
         });
   }
 
-  /** A piece of a run that this peer held lay in that copy, which the store may have given up. */
-  private boolean dropVanished(int range) {
-    Map<String, Boolean> gone = new HashMap<>();
-    if (!planner.drop(
-        range, piece -> gone.computeIfAbsent(piece.getFile(), file -> !new File(file).exists()))) {
-      return false;
-    }
-    try {
-      reader.forgetRemoved();
-    } catch (IOException e) {
-      fail(e);
-    }
-    toPlan.signal();
-    return true;
-  }
-
   List<Extent> gathered(int range) {
-    lock.lock();
-    try {
-      return List.copyOf(planner.gathered(range).values());
-    } finally {
-      lock.unlock();
-    }
+    return places.find(section(range), locked(() -> planner.gathered(range)));
   }
 
   /**
@@ -174,16 +178,30 @@ final class Gathering implements AutoCloseable {
    */
   List<Extent> await(long attempt, int range, LongConsumer progress)
       throws IOException, InterruptedException {
-    lock.lock();
+    change(
+        () -> {
+          failure = null;
+          inUse.put(attempt, range);
+          regather();
+        });
+    while (true) {
+      long[] digests = awaitWhole(range, progress);
+      List<Extent> found = places.find(section(range), digests);
+      if (found.size() == digests.length) {
+        return found;
+      }
+      // A piece of a run that this peer held lay in that copy, which the store may have given up.
+      fetchAgain(range, notAmong(found));
+    }
+  }
+
+  private long[] awaitWhole(int range, LongConsumer progress)
+      throws IOException, InterruptedException {
+    lock.lockInterruptibly();
     try {
-      failure = null;
-      waiting++;
-      change(
-          () -> {
-            inUse.put(attempt, range);
-            regather();
-          });
-      for (long toldAt = now(); !planner.whole(range) || dropVanished(range); ) {
+      awaited.add(range);
+      toPlan.release();
+      for (long toldAt = now(); !planner.whole(range); ) {
         if (failure != null) {
           throw failure;
         }
@@ -193,9 +211,9 @@ final class Gathering implements AutoCloseable {
           progress.accept(fetchedBytes.get());
         }
       }
-      return planner.pieces(range);
+      return planner.listed();
     } finally {
-      waiting--;
+      awaited.remove(Integer.valueOf(range));
       lock.unlock();
     }
   }
@@ -261,20 +279,16 @@ final class Gathering implements AutoCloseable {
   }
 
   private void supervise() {
-    List<PooledThread> running;
-    lock.lock();
     try {
       while (true) {
-        rangesChanged = true;
-        dispatch();
-        var _ = toPlan.await(planner.idle() ? IDLE_MILLIS : PAUSE_MILLIS, MILLISECONDS);
+        progress(() -> rangesChanged = true);
+        var _ = toPlan.tryAcquire(locked(planner::idle) ? IDLE_MILLIS : PAUSE_MILLIS, MILLISECONDS);
+        toPlan.drainPermits();
       }
     } catch (InterruptedException over) {
-      closed = true;
-      running = List.copyOf(reads.values());
-    } finally {
-      lock.unlock();
+      quietly(() -> closed = true);
     }
+    List<PooledThread> running = locked(() -> List.copyOf(reads.values()));
     running.forEach(PooledThread::interrupt);
     running.forEach(PooledThread::interruptAndJoin);
     try {
@@ -295,10 +309,10 @@ final class Gathering implements AutoCloseable {
         rangesChanged = false;
         matchFilesToRanges();
       }
-      for (RangeCopy copy : planner.copies(now(), waiting > 0)) {
+      for (RangeCopy copy : planner.copies(now(), !awaited.isEmpty())) {
         reads.put(copy, PooledThread.start(() -> copy(copy)));
       }
-      for (FetchPlanner.Read read : planner.plan(now(), waiting > 0)) {
+      for (FetchPlanner.Read read : planner.plan(now(), !awaited.isEmpty())) {
         reads.put(read, PooledThread.start(() -> read(read)));
       }
       for (ListReader.Ask ask : planner.asks(now())) {
@@ -317,7 +331,10 @@ final class Gathering implements AutoCloseable {
 
   private void matchFilesToRanges() throws IOException {
     Set<Integer> needed = new HashSet<>();
-    planner.rangesInUse().forEach(range -> needed.add(range % MOST_FILES));
+    Set<Integer> sections = new HashSet<>();
+    planner.rangesInUse().forEach(range -> sections.add(section(range)));
+    sections.forEach(section -> needed.add(fileNumber(section)));
+    places.retain(sections);
     for (int spent : List.copyOf(files)) {
       if (!needed.contains(spent)) {
         files.remove(spent);
@@ -361,12 +378,15 @@ final class Gathering implements AutoCloseable {
                 reader.copy(
                     copy.home,
                     ReadGathered.newBuilder().setJob(job).setRange(copy.range).build(),
-                    copy.range - band.getFirstRange(),
+                    section(copy.range),
                     bytes -> {
                       fetchedBytes.addAndGet(bytes);
                       quietly(() -> planner.advanced(copy, bytes, now()));
                     },
-                    piece -> quietly(() -> planner.arrived(copy, piece.getDigest(), piece))));
+                    (_, pieces) -> {
+                      places.add(pieces.getFirst());
+                      quietly(() -> planner.arrived(copy, pieces.getFirst().getDigest()));
+                    }));
     log.debug(
         "Job {}: the copy of range {} from {} {} after {} ms",
         job,
@@ -410,9 +430,7 @@ final class Gathering implements AutoCloseable {
     reader.read(
         read.holder,
         alike.stream().mapToLong(FetchPlanner.Want::object).toArray(),
-        alike.getFirst().ranges().stream()
-            .mapToInt(range -> range - band.getFirstRange())
-            .toArray(),
+        alike.getFirst().ranges().stream().mapToInt(this::section).toArray(),
         bytes -> {
           fetchedBytes.addAndGet(bytes);
           if (unreported.addAndGet(bytes) >= PROGRESS_BYTES) {
@@ -422,9 +440,10 @@ final class Gathering implements AutoCloseable {
         },
         (run, pieces) -> {
           FetchPlanner.Want want = alike.get(run);
-          List<Extent> extents = new ArrayList<>(pieces.size());
-          pieces.forEach(piece -> extents.add(piece.setDigest(want.digest()).build()));
-          quietly(() -> planner.arrived(read, want, extents, now()));
+          for (Extent.Builder piece : pieces) {
+            places.add(piece.setDigest(want.digest()));
+          }
+          quietly(() -> planner.arrived(read, want, now()));
         });
   }
 
@@ -437,6 +456,10 @@ final class Gathering implements AutoCloseable {
         });
   }
 
+  private int section(int range) {
+    return range - band.getFirstRange();
+  }
+
   private int fileNumber(int section) {
     return (band.getFirstRange() + section) % MOST_FILES;
   }
@@ -445,32 +468,50 @@ final class Gathering implements AutoCloseable {
     return folder.resolve(Integer.toString(fileNumber));
   }
 
-  /** Makes a change that may leave something to fetch, or complete a range. */
-  private void change(Runnable change) {
-    quietly(
-        () -> {
-          change.run();
-          toPlan.signal();
-          gathered.signalAll();
-        });
+  /** Has another thread make a change that may leave something to fetch, or complete a range. */
+  private void post(Runnable change) {
+    posted.add(change);
+    toPlan.release();
   }
 
-  /** The same for a thread that may wait for the disk, which then starts the next reads itself. */
+  /** Makes such a change at once. */
+  private void change(Runnable change) {
+    quietly(change);
+    toPlan.release();
+  }
+
+  /** The same, and starts the next reads itself. */
   private void progress(Runnable change) {
     quietly(
         () -> {
           change.run();
           dispatch();
-          if (inUse.values().stream().anyMatch(planner::whole)) {
+          if (awaited.stream().anyMatch(planner::whole)) {
             gathered.signalAll();
           }
         });
   }
 
   private void quietly(Runnable change) {
+    var _ =
+        locked(
+            () -> {
+              change.run();
+              return true;
+            });
+  }
+
+  private <T> T locked(Supplier<T> action) {
     lock.lock();
     try {
-      change.run();
+      for (Runnable change; (change = posted.poll()) != null; ) {
+        try {
+          change.run();
+        } catch (RuntimeException e) {
+          fail(e);
+        }
+      }
+      return action.get();
     } finally {
       lock.unlock();
     }

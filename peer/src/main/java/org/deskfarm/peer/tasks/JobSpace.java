@@ -27,7 +27,10 @@ import org.deskfarm.format.wire.Task;
 import org.deskfarm.net.PooledThread;
 import org.jspecify.annotations.Nullable;
 
-/** What a job's attempts on this peer share: its code, and the pieces gathered for its reduces. */
+/**
+ * What a job's attempts on this peer share: its code, and the pieces gathered for its reduces. The
+ * loop takes its monitor, so nothing waits while it has that.
+ */
 final class JobSpace {
   /** A job that reads more than this part of the PC's memory won't find it there the next time. */
   private static final int MEMORY_PER_CACHED_INPUT = 16;
@@ -143,8 +146,12 @@ final class JobSpace {
     }
   }
 
-  synchronized List<Extent> gathered(int range) {
-    return gatherings.values().stream().flatMap(each -> each.gathered(range).stream()).toList();
+  List<Extent> gathered(int range) {
+    return gatherings().stream().flatMap(each -> each.gathered(range).stream()).toList();
+  }
+
+  private synchronized List<Gathering> gatherings() {
+    return List.copyOf(gatherings.values());
   }
 
   /** A task failed through nobody's fault, so what it read may be damaged: fetch it afresh. */

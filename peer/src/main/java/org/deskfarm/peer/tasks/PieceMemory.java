@@ -143,9 +143,8 @@ public final class PieceMemory {
     }
   }
 
-  synchronized Folder newFolder() {
-    // The last answer may be from another night.
-    sinceAskedBytes = STEP_BYTES;
+  /** Takes no lock, since it is called on the loop. */
+  Folder newFolder() {
     return new Folder();
   }
 
@@ -174,6 +173,7 @@ public final class PieceMemory {
   final class Folder {
     private final Map<Integer, Entry> entries = new HashMap<>();
     private @Nullable Path path;
+    private boolean asked;
     private volatile boolean givenUp;
 
     /** Whether more may still be put here. */
@@ -189,6 +189,11 @@ public final class PieceMemory {
     /** The file to append this many bytes to, or null if there is no room for them. */
     @Nullable Path take(int number, long bytes) {
       synchronized (PieceMemory.this) {
+        if (!asked) {
+          asked = true;
+          // The last answer may be from another night.
+          sinceAskedBytes = STEP_BYTES;
+        }
         if (givenUp || !admits(bytes)) {
           return null;
         }

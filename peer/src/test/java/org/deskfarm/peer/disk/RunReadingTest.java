@@ -97,7 +97,7 @@ class RunReadingTest extends OfficeTest {
           ReadGathered.getDefaultInstance(),
           1,
           _ -> {},
-          piece -> arrived.put(piece.getObject(), piece));
+          (_, one) -> arrived.put(one.getFirst().getObject(), one.getFirst().build()));
       for (Sample run : runs) {
         if (arrived.containsKey(run.id())) {
           pieces.put(run.piece(1), arrived.get(run.id()));

@@ -8,6 +8,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.transfer.EncodedPages;
@@ -128,6 +129,44 @@ class GatheringTest {
       assertThatThrownBy(() -> gathering.await(0, 0, _ -> {}))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("unforeseen");
+    }
+    awaitRemoval(folder.resolve("pieces"));
+  }
+
+  @Test
+  void theLoopsCallsReturnWhileAnotherThreadHasTheLockAndTakeEffectBeforeAReduce()
+      throws Exception {
+    Requests noMaps = answering(EMPTY_PAGE);
+    var credentials = Authority.create().issue(new Identity(Identity.Role.PEER, "pc"));
+    PieceMemory memory = noMemory();
+    try (var loop = new EventLoop();
+        var transport = new Transport(credentials, loop);
+        var gathering =
+            new Gathering(
+                1,
+                BAND,
+                SELF,
+                noMaps,
+                new Transfers(transport.streams(), noMaps, ""),
+                folder.resolve("pieces"),
+                memory)) {
+      gathering.lock.lock();
+      try {
+        synchronized (memory) {
+          CompletableFuture.runAsync(
+                  () -> {
+                    memory.newFolder();
+                    gathering.order(List.of(0), List.of());
+                    gathering.heard(listing(1, EMPTY_PAGE));
+                  },
+                  loop)
+              .get();
+        }
+      } finally {
+        gathering.lock.unlock();
+      }
+
+      assertThat(gathering.await(0, 0, _ -> {})).isEmpty();
     }
     awaitRemoval(folder.resolve("pieces"));
   }

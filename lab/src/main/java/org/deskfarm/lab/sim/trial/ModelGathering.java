@@ -3,7 +3,9 @@ package org.deskfarm.lab.sim.trial;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +40,11 @@ final class ModelGathering implements ModelTasks.Gatherer {
   private final Band band;
   private final Station station;
   private final Office office;
-  private final FetchPlanner<FetchPlanner.Want> planner;
+  private final FetchPlanner planner;
+
+  /** By range and digest, the want that brought the piece. */
+  private final Map<Integer, Map<Long, FetchPlanner.Want>> places = new HashMap<>();
+
   private final List<Waiter> waiters = new ArrayList<>();
   private List<Integer> ordered = List.of();
   private long fetchedBytes;
@@ -51,7 +57,7 @@ final class ModelGathering implements ModelTasks.Gatherer {
     this.station = station;
     this.office = office;
     planner =
-        new FetchPlanner<>(
+        new FetchPlanner(
             job, band.getNumber(), self, station.chooser::isSuspect, station.loop.random());
 
     station.loop.execute(this::tick);
@@ -145,12 +151,24 @@ final class ModelGathering implements ModelTasks.Gatherer {
     planner.plan(station.loop.now(), !waiters.isEmpty()).forEach(this::read);
     planner.asks(station.loop.now()).forEach(this::ask);
     report();
+    places.keySet().retainAll(planner.rangesInUse());
     for (Waiter waiter : List.copyOf(waiters)) {
       if (planner.whole(waiter.range)) {
         waiters.remove(waiter);
-        waiter.whole.accept(planner.pieces(waiter.range));
+        waiter.whole.accept(List.copyOf(pieces(waiter.range, planner.listed()).values()));
       }
     }
+  }
+
+  private Map<Long, FetchPlanner.Want> places(int range) {
+    return places.computeIfAbsent(range, _ -> new HashMap<>());
+  }
+
+  private Map<Long, FetchPlanner.Want> pieces(int range, long[] digests) {
+    Map<Long, FetchPlanner.Want> pieces = new LinkedHashMap<>();
+    Arrays.stream(digests)
+        .forEach(digest -> pieces.put(digest, requireNonNull(places(range).get(digest))));
+    return pieces;
   }
 
   private void read(FetchPlanner.Read read) {
@@ -158,8 +176,8 @@ final class ModelGathering implements ModelTasks.Gatherer {
         found -> {
           for (FetchPlanner.Want want : found.orElse(List.of())) {
             fetchedBytes += bytes(want);
-            planner.arrived(
-                read, want, Collections.nCopies(want.ranges().size(), want), station.loop.now());
+            want.ranges().forEach(range -> places(range).put(want.digest(), want));
+            planner.arrived(read, want, station.loop.now());
           }
           planner.ended(read, found.isEmpty(), station.loop.now());
           dispatch();
@@ -182,7 +200,9 @@ final class ModelGathering implements ModelTasks.Gatherer {
         () -> {
           ModelWork work = requireNonNull(office.works.get(copy.home.getName()));
           ModelGathering source = work.existingGatherer(job, band);
-          return source == null ? Map.of() : source.planner.gathered(copy.range);
+          return source == null
+              ? Map.of()
+              : source.pieces(copy.range, source.planner.gathered(copy.range));
         };
     long bytes = 1 + gathered.get().values().stream().mapToLong(this::bytes).sum();
     station.stream(
@@ -190,7 +210,8 @@ final class ModelGathering implements ModelTasks.Gatherer {
         bytes,
         _ -> Optional.of(gathered.get()),
         found -> {
-          found.orElse(Map.of()).forEach((digest, piece) -> planner.arrived(copy, digest, piece));
+          places(copy.range).putAll(found.orElse(Map.of()));
+          found.orElse(Map.of()).keySet().forEach(digest -> planner.arrived(copy, digest));
           fetchedBytes += found.isPresent() ? bytes : 0;
           planner.ended(copy);
           dispatch();
