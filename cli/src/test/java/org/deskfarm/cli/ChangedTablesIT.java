@@ -276,8 +276,126 @@ final class ChangedTablesIT extends WithTwins {
                 "--mapper=cat",
                 "--csv-columns=id"))
         .contains("is a view");
+    farm.ok("snapshot", "create", "/book", "q4");
+    assertThat(twins.refused("FROM '/book@q4/open'")).contains("as they are today");
     twins.sql("DROP VIEW '/book/open'");
     assertThat(twins.refused("FROM '/book/odd'")).contains("/book/open does not exist");
+  }
+
+  @Test
+  void aViewNeverGivesOneColumnUnderAnothersName() throws Exception {
+    both("CREATE TABLE '/shift/t' AS SELECT 'P1' AS policy, 100 AS paid, 7 AS reserve");
+    both("CREATE VIEW '/shift/all' AS FROM '/shift/t'");
+    both("CREATE VIEW '/shift/first' (id) AS FROM '/shift/all'");
+    both("CREATE VIEW '/shift/named' (id, amount) AS FROM '/shift/all'");
+    both(
+        "CREATE VIEW '/shift/summed' (id, total) AS SELECT policy, sum(paid) FROM '/shift/t' GROUP"
+            + " BY 1");
+    twins.assertEqual("SELECT id, amount, reserve FROM '/shift/named'", false, List.of());
+    both("CREATE OR REPLACE TABLE '/shift/t' AS SELECT policy, 5 AS fee, paid FROM '/shift/t'");
+
+    assertThat(twins.sql("FROM '/shift/all'")).isEqualTo("policy,fee,paid\nP1,5,100\n");
+    assertThat(twins.sql("FROM '/shift/first'")).isEqualTo("id,fee,paid\nP1,5,100\n");
+    assertThat(twins.sql("FROM '/shift/summed'")).isEqualTo("id,total\nP1,100\n");
+    assertThat(twins.refused("SELECT amount FROM '/shift/named'")).contains("Make it again");
+    String earlier = twins.sql("SELECT 1", "--output=/shift/one", "--detach").strip();
+    String waiting =
+        twins.sql(
+            "FROM '/shift/named'",
+            "--output=/shift/out",
+            "--after=" + earlier,
+            "--detach",
+            "--token=shift");
+    assertThat(farm.refused("job", "wait", waiting.strip())).contains("Make it again");
+  }
+
+  @Test
+  void aStatementCannotReachTheHiddenColumns() throws Exception {
+    both("CREATE TABLE '/own' AS SELECT i AS id, i AS source_a, i AS row_b FROM range(6) t(i)");
+    for (String name : List.of("rowid", "_row", "_source", "\"\1\"", "\"\2\"")) {
+      assertThat(
+              twins.refused(
+                  "DELETE FROM '/own' WHERE %s IN (SELECT %1$s FROM '/own' WHERE id = 1)"
+                      .formatted(name)))
+          .doesNotContain("bindings: \"_", "\1", "\2", "\3");
+    }
+    assertThat(twins.refused("DELETE FROM '/own' WHERE #5 IS NOT NULL")).contains("by its place");
+    twins.sql("DELETE FROM '/own' WHERE COLUMNS('source') = 1");
+    twins.sql("DELETE FROM '/own' WHERE COLUMNS('row') = 2");
+    twins.plain.run("DELETE FROM '/own' WHERE id IN (1, 2)");
+    both(
+        "UPDATE '/own' SET source_a = _source FROM (VALUES (3, 30)) v(_row, _source) WHERE id ="
+            + " _row");
+    twins.assertSameRows("/own", List.of());
+  }
+
+  /** Each file is a map of its own, and any rows may be the first. */
+  @Test
+  void aMergeBreaksEachTieOnce() throws Exception {
+    for (int day = 0; day < 8; day++) {
+      twins.put(
+          "tied-" + day + ".csv",
+          "SELECT i AS id, 1 AS paid FROM range(%d, %d) t(i)"
+              .formatted(day * 500, day * 500 + 500));
+    }
+    String largest = "s.id IN (SELECT id FROM '/tied-*.csv' ORDER BY paid LIMIT 100)";
+    String merge = "MERGE INTO '/triage' t USING '/tied-*.csv' s ON t.id = s.id ";
+    String large = " THEN UPDATE SET band = 'large', desk = 'large' ";
+    String small = " THEN UPDATE SET band = 'small', desk = 'small' ";
+    Map<String, String> outcomes = new LinkedHashMap<>();
+    outcomes.put(
+        "WHEN MATCHED AND " + largest + large + "WHEN MATCHED" + small,
+        "large,large,100\nsmall,small,3900\n");
+    outcomes.put(
+        "AND " + largest + " WHEN MATCHED" + large + "WHEN NOT MATCHED BY SOURCE" + small,
+        "large,large,100\nsmall,small,3900\n");
+    outcomes.put(
+        "WHEN MATCHED AND s.id = (SELECT id FROM '/tied-*.csv' o WHERE o.id % 10 = s.id % 10 ORDER"
+            + " BY paid LIMIT 1)"
+            + large
+            + "WHEN MATCHED THEN DELETE",
+        "large,large,10\n");
+    for (var outcome : outcomes.entrySet()) {
+      twins.sql(
+          "CREATE OR REPLACE TABLE '/triage' AS SELECT id, '' AS band, '' AS desk FROM"
+              + " '/tied-*.csv'");
+      twins.sql(
+          merge + outcome.getKey(), "--broadcast=0", "--one-task=2kB", "--maps=8", "--reducers=3");
+      assertThat(
+              twins.sql(
+                  "SELECT band, desk, count(*) AS n FROM '/triage' GROUP BY ALL ORDER BY ALL"))
+          .as(outcome.getKey())
+          .isEqualTo("band,desk,n\n" + outcome.getValue());
+    }
+    assertThat(
+            twins.refused(
+                merge
+                    + "AND s.paid = (SELECT paid FROM '/tied-*.csv' o WHERE o.id = s.id LIMIT 1)"
+                    + " WHEN MATCHED THEN DELETE WHEN NOT MATCHED BY SOURCE THEN DELETE"))
+        .contains("USING");
+  }
+
+  @Test
+  void aMergesSubqueriesMeanWhatTheyDoInDuckDb() throws Exception {
+    both("CREATE TABLE '/sub/t' AS SELECT i AS id, nullif(i % 5, 0) AS n FROM range(60) t(i)");
+    both("CREATE TABLE '/sub/s' AS SELECT i AS id, nullif(i % 7, 0) AS m FROM range(30, 90) t(i)");
+    for (String clauses :
+        List.of(
+            "USING (id) WHEN MATCHED AND id IN (SELECT m * 7 FROM '/sub/s') THEN DO NOTHING WHEN"
+                + " MATCHED AND n IS NULL THEN UPDATE SET n = 9 WHEN NOT MATCHED AND EXISTS (FROM"
+                + " '/sub/t' o WHERE o.n = m) THEN INSERT VALUES (id, m)",
+            "ON t.id = s.id AND s.id > (SELECT avg(id) FROM '/sub/t') WHEN MATCHED THEN UPDATE SET"
+                + " n = m WHEN NOT MATCHED BY SOURCE AND n = (SELECT max(n) FROM '/sub/t' o WHERE"
+                + " o.id < t.id) THEN DELETE",
+            "ON t.id = s.id AND s.m = (SELECT max(m) FROM '/sub/s' o WHERE o.id <= s.id) WHEN"
+                + " MATCHED AND (SELECT true) THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (s.id"
+                + " + 100, 0)")) {
+      assertThat(
+              twins.change("MERGE INTO '/sub/t' t USING '/sub/s' s " + clauses, SqlTwins.SHUFFLED))
+          .as(clauses)
+          .isTrue();
+      twins.assertSameRows("/sub/t", List.of());
+    }
   }
 
   @Test

@@ -40,6 +40,12 @@ public record InputFiles(List<NamedFile> files, List<String> leftOut, List<Named
         if (inTable == TableFile.KindCase.PART && !Paths.parent(file.getPath()).equals(table)) {
           throw new NotATable(TableNames.whyOrphaned(file.getPath()));
         } else if (!file.getManifest().getTable().getHead().getDefinition().getView().isEmpty()) {
+          if (opened.getInSnapshot() && Paths.names(table).size() == depth) {
+            throw new NotATable(
+                "%s is a view in a snapshot, and would read its tables as they are today. Name the snapshot's tables in its query: %s"
+                    .formatted(
+                        table, file.getManifest().getTable().getHead().getDefinition().getView()));
+          }
           throw new ViewFound(
               table,
               Paths.names(table).size() == depth

@@ -37,6 +37,7 @@ import org.deskfarm.sql.change.Loading;
 import org.deskfarm.sql.change.RowChanges;
 import org.deskfarm.sql.change.StatementReader;
 import org.deskfarm.sql.change.TableStatement;
+import org.deskfarm.sql.plan.HiddenColumns;
 import org.deskfarm.sql.plan.QueryPlanner;
 import org.deskfarm.sql.plan.RefusedStatementException;
 import org.jspecify.annotations.Nullable;
@@ -230,11 +231,12 @@ final class ChangeDraft {
     try {
       submit = plan(select, statement.parameters()).toBuilder().setOutput(table.path());
     } catch (RefusedStatementException e) {
-      throw String.valueOf(e.getMessage()).contains("the column " + ChangedTable.WHOLE_ROW)
-          ? new RefusedStatementException(
-              "A statement can't use all the columns of the table that it changes at once, as with"
-                  + " COLUMNS(*). Name them.")
-          : e;
+      String reason = String.valueOf(e.getMessage());
+      throw new RefusedStatementException(
+          reason.contains("the column " + HiddenColumns.GUARD)
+              ? "A statement can't use all the columns of the table that it changes at once, as"
+                  + " with COLUMNS(*). Name them."
+              : HiddenColumns.leftOutOf(reason));
     }
     drafter.requireOptionsUsed();
     QueryPlan.Builder plan = submit.getProgramBuilder().getQueryBuilder();

@@ -238,7 +238,9 @@ public final class Queries {
             .mergeFrom(job.getProgram().getQuery())
             .setLimits(statement.limits)
             .setStatement(TaskException.shortened(statement.text, MOST_RECORDED_CHARACTERS));
-    plan.getUnplannedBuilder().setUnites(QueryDrafter.UNION.matcher(text).find());
+    plan.getUnplannedBuilder()
+        .addAllViews(StoredViews.checks(found))
+        .setUnites(QueryDrafter.UNION.matcher(text).find());
     SubmitJob.Builder query = job.toBuilder().putAllRead(views.versions());
     for (QueryTable.Builder table : plan.getTablesBuilderList()) {
       query.addInputs(table.getPath());

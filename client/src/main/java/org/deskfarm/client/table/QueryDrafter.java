@@ -34,9 +34,9 @@ import org.deskfarm.format.wire.TableDefinition;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.query.Cutter;
 import org.deskfarm.query.SqlTypes;
-import org.deskfarm.sql.change.ChangedTable;
 import org.deskfarm.sql.change.StoredViews;
 import org.deskfarm.sql.plan.FileNames;
+import org.deskfarm.sql.plan.HiddenColumns;
 import org.deskfarm.sql.plan.QueryPlanner;
 import org.deskfarm.sql.plan.QueryTables;
 import org.deskfarm.sql.plan.StoredAnswers;
@@ -99,9 +99,14 @@ final class QueryDrafter {
       return draft(statement, named, noted);
     }
     String text = StoredViews.expand(statement.text(), found);
+    List<String> paths = planner.paths(text);
+    for (String path : paths) {
+      var _ = describe(path);
+    }
+    StoredViews.checks(found).forEach(view -> planner.check(view, path -> known(path).table));
     return draft(
         new Queries.Statement(text, statement.parameters(), statement.limits(), statement.typed()),
-        planner.paths(text),
+        paths,
         noted);
   }
 
@@ -214,7 +219,7 @@ final class QueryDrafter {
         plain.table.toBuilder()
             .setShowsHidden(true)
             .setShowsDead(deadRows)
-            .addUnreadable(ChangedTable.WHOLE_ROW);
+            .addUnreadable(HiddenColumns.GUARD);
     Stream.of(TableNames.SOURCE, TableNames.ROW)
         .forEach(
             column ->

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
@@ -107,12 +108,14 @@ final class PlanningTask {
       QueryPlan unplanned, List<SurveyedTable> tables, QueryPlanner planner) {
     List<QueryTable> described = tables.stream().map(SurveyedTable::described).toList();
     List<String> paths = described.stream().map(QueryTable::getPath).toList();
+    Function<String, QueryTable> byPath = path -> described.get(paths.indexOf(path));
+    unplanned.getUnplanned().getViewsList().forEach(view -> planner.check(view, byPath));
     QueryPlan plan =
         StoredAnswers.checked(
             planner.plan(
                 unplanned.getUnplanned().getStatement(),
                 unplanned.getUnplanned().getParametersMap(),
-                path -> described.get(paths.indexOf(path)),
+                byPath,
                 Cutter.limitsFor(described, unplanned.getLimits())),
             unplanned);
     var planned = PlannedQuery.newBuilder().setPlan(plan);

@@ -6,18 +6,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.wire.TableDefinition;
 import org.deskfarm.format.wire.TypedColumn;
 import org.deskfarm.query.SqlText;
 import org.deskfarm.query.SqlTypes;
+import org.deskfarm.sql.plan.HiddenColumns;
 import org.deskfarm.sql.plan.RefusedStatementException;
 
 /** A table, as the queries that change it spell it. */
 public record ChangedTable(String path, TableDefinition definition) {
-  /** A column that can't be read, so that nothing takes in the hidden ones unawares. */
-  public static final String WHOLE_ROW = "whole row";
-
   static final String NO_NUMBER = "NULL::BIGINT";
 
   /** The name under which it has its hidden columns. Elsewhere in the statement it has none. */
@@ -44,6 +41,16 @@ public record ChangedTable(String path, TableDefinition definition) {
 
   static String column(String alias, String name) {
     return alias + "." + SqlText.identifier(name);
+  }
+
+  /** See {@link HiddenColumns#SOURCE}. */
+  static String source(String alias) {
+    return column(alias, HiddenColumns.SOURCE);
+  }
+
+  /** See {@link HiddenColumns#ROW}. */
+  static String position(String alias) {
+    return column(alias, HiddenColumns.ROW);
   }
 
   int width() {
@@ -132,7 +139,7 @@ public record ChangedTable(String path, TableDefinition definition) {
 
   /** The same for a change to the row at an alias. */
   String rowAt(String alias, List<String> values, String born) {
-    return row(values, column(alias, TableNames.SOURCE), column(alias, TableNames.ROW), born);
+    return row(values, source(alias), position(alias), born);
   }
 
   /** The name of one of a {@link #row}'s items. */

@@ -50,7 +50,7 @@ public sealed interface Compaction extends RowChanges {
           .formatted(
               moving(table, ChangedTable.NO_NUMBER),
               parts.isEmpty() ? "true" : isIn(parts),
-              TableNames.ROW);
+              ChangedTable.position(ALIAS));
     }
   }
 
@@ -74,7 +74,8 @@ public sealed interface Compaction extends RowChanges {
               moving(
                   table,
                   kills()
-                      ? "CASE WHEN %s THEN %s END".formatted(isIn(staying), TableNames.ROW)
+                      ? "CASE WHEN %s THEN %s END"
+                          .formatted(isIn(staying), ChangedTable.position(ALIAS))
                       : ChangedTable.NO_NUMBER),
               to - from == ClusterHashes.COUNT
                   ? "true"
@@ -84,7 +85,10 @@ public sealed interface Compaction extends RowChanges {
 
   private static String moving(ChangedTable table, String dying) {
     return table.row(
-            table.changedRow(ALIAS, List.of(), List.of()), TableNames.SOURCE, dying, "true")
+            table.changedRow(ALIAS, List.of(), List.of()),
+            ChangedTable.source(ALIAS),
+            dying,
+            "true")
         + " FROM "
         + table.as(ALIAS);
   }
@@ -93,6 +97,9 @@ public sealed interface Compaction extends RowChanges {
     return parts.stream()
         .map(String::valueOf)
         .collect(
-            joining(", ", "(%s >> %d) IN (".formatted(TableNames.ROW, TableNames.LINE_BITS), ")"));
+            joining(
+                ", ",
+                "(%s >> %d) IN (".formatted(ChangedTable.position(ALIAS), TableNames.LINE_BITS),
+                ")"));
   }
 }

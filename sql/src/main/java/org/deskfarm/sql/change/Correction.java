@@ -1,7 +1,6 @@
 package org.deskfarm.sql.change;
 
 import java.util.List;
-import org.deskfarm.format.declared.TableNames;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +34,7 @@ record Correction(
             ? table.row(
                 table.newRow(List.of(), List.of()),
                 ChangedTable.NO_NUMBER,
-                ChangedTable.column(alias, TableNames.ROW),
+                ChangedTable.position(alias),
                 "false")
             : table.rowAt(alias, table.changedRow(alias, set.columns(), set.values()), "true");
     String rows =

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.RenamedColumns;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.TableDefinition;
@@ -17,6 +18,7 @@ import org.deskfarm.query.SqlText;
 import org.deskfarm.query.SqlTypes;
 import org.deskfarm.query.StoredColumns;
 import org.deskfarm.sql.plan.DoubtfulColumns;
+import org.deskfarm.sql.plan.HiddenColumns;
 import org.deskfarm.sql.plan.RefusedStatementException;
 
 /** Works out what a CREATE TABLE declares. */
@@ -59,7 +61,8 @@ public final class Definitions {
                     column.getName(),
                     SqlTypes.spell(SqlTypes.of(column))));
       } else if (column.getName().equalsIgnoreCase(TableNames.ROW)
-          || column.getName().equalsIgnoreCase(TableNames.SOURCE)) {
+          || column.getName().equalsIgnoreCase(TableNames.SOURCE)
+          || HiddenColumns.ALL.contains(column.getName())) {
         throw new RefusedStatementException(
             "A table keeps the name " + column.getName() + " for itself.");
       }
@@ -98,6 +101,9 @@ public final class Definitions {
             .toList();
     return TableDefinition.newBuilder()
         .setView(view.query())
+        .setRenamed(
+            RenamedColumns.newBuilder()
+                .addAllNames(plan.getNamesList().subList(0, view.columns().size())))
         .addAllColumns(stored(columns))
         .build();
   }

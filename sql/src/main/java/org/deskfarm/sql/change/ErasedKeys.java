@@ -54,7 +54,7 @@ public record ErasedKeys(String query) {
   public String partsIn(ChangedTable table) {
     return "SELECT DISTINCT %s >> %d FROM %s AS stored JOIN %s"
         .formatted(
-            ChangedTable.column("stored", TableNames.ROW),
+            ChangedTable.position("stored"),
             TableNames.LINE_BITS,
             SqlText.identifier(table.nameWithDead()),
             matching(ChangedTable.column("stored", table.key().getName())));

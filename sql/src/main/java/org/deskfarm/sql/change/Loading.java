@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.Map;
-import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.query.SqlText;
 
 /**
@@ -57,7 +56,7 @@ public record Loading(
     String condition =
         replaced.stream()
             .map(String::valueOf)
-            .collect(joining(", ", TableNames.SOURCE + " IN (", ")"));
+            .collect(joining(", ", ChangedTable.source("earlier") + " IN (", ")"));
     return born
         + " UNION ALL "
         + new Correction("", "earlier", null, "", condition).select(table, describer);

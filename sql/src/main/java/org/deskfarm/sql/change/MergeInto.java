@@ -3,11 +3,11 @@ package org.deskfarm.sql.change;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.deskfarm.format.declared.TableNames;
+import org.deskfarm.sql.plan.RefusedStatementException;
+import org.deskfarm.sql.plan.StatementText;
 
 /**
  * A MERGE. Each of its three kinds of match is a join of its own, in which only the sides that have
@@ -48,10 +48,16 @@ record MergeInto(
     boolean bears() {
       return action == Action.SET || action == Action.BY_POSITION || action == Action.BY_NAME;
     }
+
+    When withCondition(String other) {
+      return new When(match, other, action, set);
+    }
   }
 
   /** Every join reads the same rows of it, however it breaks ties. */
   private static final String SOURCE = "\"the source\"";
+
+  private static final String CHOICE = "\"the clause\"";
 
   @Override
   public boolean kills() {
@@ -70,18 +76,37 @@ record MergeInto(
         clauses.stream().anyMatch(when -> when.bears() && when.action != Action.SET)
             ? describer.columnsOf(with + " FROM " + source)
             : List.of();
-    List<String> joins = new ArrayList<>();
-    for (Match match : Match.values()) {
-      List<When> own = clauses.stream().filter(when -> when.match == match).toList();
-      if (!own.isEmpty()) {
-        joins.add(select(table, match, own, given));
-      }
-    }
-    return "%s FROM (WITH %s AS (FROM %s) %s)"
-        .formatted(with, SOURCE, source, String.join(" UNION ALL ", joins));
+    List<Match> matches = clauses.stream().map(When::match).distinct().sorted().toList();
+    Subqueries.Shared on =
+        matches.size() == 1 ? new Subqueries.Shared(joining, List.of()) : sharedJoining(describer);
+    return "%s FROM (WITH %s AS (FROM %s)%s %s)"
+        .formatted(
+            with,
+            SOURCE,
+            source,
+            on.tables().stream().map(each -> ", " + each).collect(Collectors.joining()),
+            matches.stream()
+                .map(match -> select(table, match, on.text(), given))
+                .collect(Collectors.joining(" UNION ALL ")));
   }
 
-  private String select(ChangedTable table, Match match, List<When> own, List<String> given) {
+  /** The joins must agree on which rows match. */
+  private Subqueries.Shared sharedJoining(Describer describer)
+      throws IOException, InterruptedException {
+    Subqueries.Shared on = Subqueries.shared(joining, with, describer);
+    if (Subqueries.areIn(on.text()) && StatementText.choicesAmongTies(on.text()) > 0) {
+      throw new RefusedStatementException(
+          "The MERGE's ON has a subquery that may choose among ties for each row, and it has"
+              + " several kinds of WHEN. Make that choice in its USING.");
+    }
+    return on;
+  }
+
+  private String select(ChangedTable table, Match match, String on, List<String> given) {
+    List<When> written = clauses.stream().filter(when -> when.match == match).toList();
+    // Every value repeats the conditions, so any that have subqueries are worked out beforehand.
+    boolean chosen = written.stream().map(When::condition).anyMatch(Subqueries::areIn);
+    List<When> own = chosen ? byNumber(written) : written;
     List<List<String>> rows = own.stream().map(when -> values(table, when, given)).toList();
     List<String> values =
         IntStream.range(0, table.width())
@@ -99,12 +124,25 @@ record MergeInto(
     String dying = pick(own, own.stream().map(this::dying).toList());
     List<String> acts =
         own.stream().map(when -> String.valueOf(when.action != Action.NOTHING)).toList();
-    return "%s FROM %s %s WHERE %s"
+    return "%s FROM %s %s%s WHERE %s"
         .formatted(
-            table.row(values, hidden(match, TableNames.SOURCE), dying, born),
+            table.row(values, ofTable(match, ChangedTable.source(alias)), dying, born),
             join,
-            joining,
+            on,
+            chosen ? choice(written) : "",
             firstOf(own, acts));
+  }
+
+  /** For a FROM: the number of the clause that acts on each row, if any does. */
+  private static String choice(List<When> own) {
+    List<String> numbers = IntStream.range(0, own.size()).mapToObj(String::valueOf).toList();
+    return ", LATERAL (SELECT %s) AS %s(%2$s)".formatted(firstOf(own, numbers), CHOICE);
+  }
+
+  private static List<When> byNumber(List<When> own) {
+    return IntStream.range(0, own.size())
+        .mapToObj(at -> own.get(at).withCondition(CHOICE + "." + CHOICE + " = " + at))
+        .toList();
   }
 
   /** An ERROR is raised here, since a WHERE may be tested on rows that the join would drop. */
@@ -112,11 +150,11 @@ record MergeInto(
     return when.action == Action.ERROR
         ? "error(concat('The MERGE reached its ERROR. ', (%s)))::BIGINT"
             .formatted(when.set.values().getFirst())
-        : hidden(when.match, TableNames.ROW);
+        : ofTable(when.match, ChangedTable.position(alias));
   }
 
-  private String hidden(Match match, String column) {
-    return match == Match.SOURCE_ONLY ? ChangedTable.NO_NUMBER : ChangedTable.column(alias, column);
+  private static String ofTable(Match match, String hidden) {
+    return match == Match.SOURCE_ONLY ? ChangedTable.NO_NUMBER : hidden;
   }
 
   private List<String> values(ChangedTable table, When when, List<String> given) {

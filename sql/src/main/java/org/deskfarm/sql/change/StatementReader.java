@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.deskfarm.query.SqlText;
+import org.deskfarm.sql.plan.HiddenColumns;
 import org.deskfarm.sql.plan.QueryPlanner;
 import org.deskfarm.sql.plan.RefusedStatementException;
 import org.deskfarm.sql.plan.SqlPhrase;
@@ -57,6 +58,9 @@ public final class StatementReader {
   private StatementReader(String statement, QueryPlanner planner) {
     this.planner = planner;
     text = StatementText.withNumberedParameters(StatementText.withPlainSpaces(statement));
+    if (HiddenColumns.areNamedIn(text)) {
+      throw Clause.unsupported("a name that is one control character");
+    }
     var all = new Clause(text, SqlPhrase.of(text));
     words = all.upTo(Set.of(";"));
     if (!all.text().matches("[;\\s]*")) {
@@ -124,6 +128,11 @@ public final class StatementReader {
         var _ = words.take("table");
       }
       default -> {}
+    }
+    // It would count the hidden columns too.
+    if (!verb.equals("insert")
+        && Subqueries.outermost(SqlPhrase.of(text)).anyMatch(phrase -> phrase.is("#"))) {
+      throw Clause.unsupported("a column by its place, as in #1, except in a subquery");
     }
     String path = path();
     boolean aliased =

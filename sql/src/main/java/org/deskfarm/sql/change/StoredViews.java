@@ -2,8 +2,13 @@ package org.deskfarm.sql.change;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.deskfarm.format.wire.TableDefinition;
+import org.deskfarm.format.wire.TypedColumn;
+import org.deskfarm.format.wire.ViewCheck;
 import org.deskfarm.query.SqlText;
 import org.deskfarm.sql.plan.SqlPhrase;
 import org.deskfarm.sql.plan.StatementText;
@@ -25,12 +30,10 @@ public final class StoredViews {
         views.entrySet().stream()
             .map(
                 view ->
-                    "%s(%s) AS (%s)"
+                    "%s%s AS (%s)"
                         .formatted(
                             SqlText.identifier(view.getKey()),
-                            view.getValue().getColumnsList().stream()
-                                .map(column -> SqlText.identifier(column.getName()))
-                                .collect(joining(", ")),
+                            givenNames(view.getValue()),
                             view.getValue().getView()))
             .collect(joining(", "));
     String plain = StatementText.withPlainSpaces(statement);
@@ -44,5 +47,40 @@ public final class StoredViews {
         + tables
         + ", "
         + plain.substring(words.position());
+  }
+
+  /** Names are given by place, so each of those places must still have its column. */
+  public static List<ViewCheck> checks(Map<String, TableDefinition> views) {
+    List<ViewCheck> checks = new ArrayList<>();
+    Map<String, TableDefinition> earlier = new LinkedHashMap<>();
+    views.forEach(
+        (path, view) -> {
+          if (!renamed(view).isEmpty()) {
+            checks.add(
+                ViewCheck.newBuilder()
+                    .setPath(path)
+                    .setQuery(expand(view.getView(), earlier))
+                    .addAllNames(renamed(view))
+                    .build());
+          }
+          earlier.put(path, view);
+        });
+    return checks;
+  }
+
+  /** Release 0.6.0 didn't note which names were listed, so all are taken for the query's own. */
+  private static List<String> renamed(TableDefinition view) {
+    return view.hasRenamed()
+        ? view.getRenamed().getNamesList()
+        : view.getColumnsList().stream().map(TypedColumn::getName).toList();
+  }
+
+  private static String givenNames(TableDefinition view) {
+    return renamed(view).isEmpty()
+        ? ""
+        : view.getColumnsList().stream()
+            .limit(renamed(view).size())
+            .map(column -> SqlText.identifier(column.getName()))
+            .collect(joining(", ", "(", ")"));
   }
 }

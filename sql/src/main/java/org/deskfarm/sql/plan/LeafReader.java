@@ -48,7 +48,7 @@ final class LeafReader {
         .formatted(
             SqlText.identifier(table.getPath()),
             IntStream.range(0, columns.size())
-                .mapToObj(at -> asSeen("column" + at, columns.get(at)))
+                .mapToObj(at -> asSeen("column" + at, columns.get(at), table))
                 .collect(joining(", ")),
             columns.stream()
                 .map(each -> "NULL::" + SqlTypes.spell(each.getType()))
@@ -58,11 +58,11 @@ final class LeafReader {
             Math.max(2, table.getRows()));
   }
 
-  private static String asSeen(String value, SqlColumn column) {
+  private static String asSeen(String value, SqlColumn column, QueryTable table) {
     return (column.getUntyped() ? "NULL" : value)
         + (column.hasOriginal() ? "::" + SqlTypes.spell(column.getOriginal()) : "")
         + " AS "
-        + SqlText.identifier(column.getName());
+        + SqlText.identifier(HiddenColumns.shownName(table, column.getName()));
   }
 
   static void refuseUnreadable(QueryPlan plan) {

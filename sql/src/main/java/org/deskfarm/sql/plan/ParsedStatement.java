@@ -22,6 +22,7 @@ import org.deskfarm.query.SqlText;
  */
 final class ParsedStatement {
   private final String text;
+  private final JsonElement root;
   private final Set<String> paths = new LinkedHashSet<>();
 
   /** The names of its outermost WITH, where a stored view has its path. */
@@ -51,6 +52,26 @@ final class ParsedStatement {
           .forEach(each -> views.add(each.getAsJsonObject().get("key").getAsString()));
     }
     visit(statements);
+    root = statements.get(0).getAsJsonObject().get("node");
+  }
+
+  /** Whether its text alone says which columns it has, as it doesn't with a star. */
+  boolean spellsItsColumns() {
+    return !hasStar(root);
+  }
+
+  private static boolean hasStar(JsonElement element) {
+    if (element instanceof JsonArray list) {
+      return list.asList().stream().anyMatch(ParsedStatement::hasStar);
+    }
+    if (!(element instanceof JsonObject node) || word(node, "class").equals("subquery")) {
+      return false;
+    }
+    return node.has("select_list")
+        ? hasStar(node.get("select_list"))
+        : word(node, "class").equals("star")
+            || node.asMap().entrySet().stream()
+                .anyMatch(each -> !each.getKey().equals("cte_map") && hasStar(each.getValue()));
   }
 
   /** The paths and patterns that it reads. */

@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.ViewCheck;
 import org.deskfarm.query.FragmentSettings;
 import org.deskfarm.query.RecursiveSteps;
 import org.deskfarm.query.SqlText;
@@ -130,6 +131,30 @@ public final class QueryPlanner implements AutoCloseable {
                   bare.toBuilder()));
       refuseNestedRounds(plan.build());
       return plan.build();
+    } finally {
+      rollBack();
+    }
+  }
+
+  /** Refuses a view whose tables' columns have shifted under the names that it gives them. */
+  public synchronized void check(ViewCheck view, Function<String, QueryTable> tables) {
+    ParsedStatement parsed = parse(view.getQuery());
+    if (parsed.spellsItsColumns()) {
+      return;
+    }
+    QueryPlan.Builder plan = withTables(parsed, tables);
+    database.run("BEGIN");
+    try {
+      String written = bound(parsed, Map.of(), plan);
+      List<String> names = names(written, withCasts(written, plan), plan);
+      for (int place = 0; place < view.getNamesCount(); place++) {
+        if (place == names.size() || !names.get(place).equalsIgnoreCase(view.getNames(place))) {
+          throw new RefusedStatementException(
+              "The view %s expects %s as column %d of its query, which now gives %s. Make it again with CREATE OR REPLACE VIEW."
+                  .formatted(
+                      view.getPath(), view.getNames(place), place + 1, String.join(", ", names)));
+        }
+      }
     } finally {
       rollBack();
     }

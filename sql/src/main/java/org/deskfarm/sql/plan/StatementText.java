@@ -90,7 +90,7 @@ public final class StatementText {
   }
 
   /** How many of its clauses and calls may take any one of several rows. */
-  static long choicesAmongTies(String statement) {
+  public static long choicesAmongTies(String statement) {
     List<SqlPhrase> words = flattened(SqlPhrase.of(statement)).toList();
     return IntStream.range(1, words.size())
         .filter(at -> choosesAmongTies(words.get(at - 1).word(), words.get(at)))

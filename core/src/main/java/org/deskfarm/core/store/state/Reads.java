@@ -68,6 +68,7 @@ public final class Reads {
       matches.forEach(walk::add);
       opened.setVersion(opened.getVersion() + selection.openedVersion());
       String base = matches.isEmpty() ? Paths.ROOT : Selection.base(each, matches.firstKey());
+      opened.setInSnapshot(names.snapshots.holding(base) != null);
       opened.setBase(base).setFolder(requireNonNull(names.findReadable(base)).isFolder());
     }
     FileList all = files.build();
