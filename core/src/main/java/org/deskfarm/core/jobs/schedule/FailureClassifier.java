@@ -59,6 +59,9 @@ final class FailureClassifier {
   private final PeerBlocklist blocklist;
   private final Map<Damage, Integer> damage = new HashMap<>();
 
+  /** By task, how it last failed with no rival at work, which no lock of a rival's explains. */
+  private final Map<Integer, String> failedAlone = new HashMap<>();
+
   /** The last task that was left to other PCs, unless any has succeeded since. */
   private @Nullable TaskName unhosted;
 
@@ -110,7 +113,14 @@ final class FailureClassifier {
       lastLack = failure.getMessage();
     } else {
       // A backup may fail for want of a lock or a licence that the first attempt holds.
-      excused = contested && failure.getBlame() != Blame.INPUT && endBackups.getAsBoolean();
+      excused =
+          contested
+              && failure.getBlame() != Blame.INPUT
+              && !failure.getMessage().equals(failedAlone.get(task))
+              && endBackups.getAsBoolean();
+      if (!contested) {
+        failedAlone.put(task, failure.getMessage());
+      }
       blocklist.failed(task, peer, failure.getBlame(), context.now());
     }
     var failed =
@@ -128,6 +138,7 @@ final class FailureClassifier {
 
   void succeeded(TaskName task, String peer) {
     blocklist.succeeded(Tasks.key(task), peer, job.failedOn(task));
+    failedAlone.remove(Tasks.key(task));
     unhosted = null;
   }
 

@@ -1,5 +1,8 @@
 package org.deskfarm.lab.sim.trial;
 
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.deskfarm.format.wire.JobFigures;
@@ -29,6 +32,26 @@ class FailedBackupsTest {
 
     assertThat(ended.getState()).isEqualTo(JobState.FAILED);
     assertThat(ended.getFigures().getFailedAttempts()).isBetween(4L, 5L);
+  }
+
+  @EverySeed
+  void aBackupThatFailsAsTheTaskDidAloneCounts(long seed) {
+    var scene = new Scene(seed, 6);
+    long job = scene.submit(scene.job(Code.Kind.BROKEN, 1_000, 0).clearInputs().setMaps(1));
+    Set<ModelAttempt> crawled = new HashSet<>();
+
+    scene.office.await(
+        "the job ends",
+        3_600_000,
+        () -> {
+          List<ModelAttempt> running = scene.running().toList();
+          if (running.size() == 1 && crawled.add(running.getFirst())) {
+            running.getFirst().slowness = 800;
+          }
+          return scene.office.ledger.outcome(job) != null;
+        });
+
+    assertThat(crawled).filteredOn(ModelAttempt::failed).hasSize(1);
   }
 
   /** Any second attempt at that task fails. */
