@@ -173,7 +173,8 @@ final class FileChecker {
       return takers.stream().anyMatch(taker -> !holders.contains(taker.peer));
     }
     String place = members.confinement(holders);
-    return balance.shortZone(id, holders) != null
+    return balance.separation.remedy(holders) != null
+        || balance.shortZone(id, holders) != null
         || balance.thirdSite(id, holders) != null
         || (place != null
             && takers.stream().anyMatch(taker -> !Floors.contains(place, taker.floor())));

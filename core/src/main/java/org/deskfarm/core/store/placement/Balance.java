@@ -5,6 +5,7 @@ import static org.deskfarm.core.store.state.RedundancyPolicy.COPIES_PER_FLOOR;
 
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -47,6 +48,8 @@ public final class Balance {
   private final Peers peers;
   private final AvailabilityHistory habits;
   private final Members members;
+  private final Headroom headroom;
+  public final Separation separation;
   private final BitSet shunned = new BitSet();
   private final BitSet crowded = new BitSet();
 
@@ -70,8 +73,10 @@ public final class Balance {
   private long draw;
   private int unwelcoming;
 
-  Balance(Catalogue catalogue, Members members) {
+  Balance(Catalogue catalogue, Members members, Headroom headroom) {
+    this.headroom = headroom;
     table = catalogue.objects;
+    separation = new Separation(table);
     peers = catalogue.peers;
     habits = catalogue.habits;
     this.members = members;
@@ -90,6 +95,11 @@ public final class Balance {
       meanFill = meanFill(present);
     }
     reviewEmpty(present);
+    separation.review(
+        present.stream()
+            .filter(member -> isOpen(member) && headroom.hasSpare(member, 0))
+            .map(member -> member.peer)
+            .toList());
     welcomingByZone.clear();
     relievingZones.clear();
     roomySites.clear();
@@ -313,20 +323,30 @@ public final class Balance {
   /**
    * Where a misplaced copy may go. One that only evens disks out stays in its site, and one that
    * only makes way for an empty disk goes to no other.
+   *
+   * @param coming for parity, the peers that more of its group's is on its way to
    */
-  public Predicate<Member> homesFor(long id, List<PeerRecord> holders) {
+  public Predicate<Member> homesFor(long id, List<PeerRecord> coming) {
+    List<PeerRecord> holders = table.holders(id);
     Predicate<Member> homes = _ -> false;
     for (PeerRecord holder : holders) {
       Predicate<Member> near = member -> members.zones.same(member.floor(), holder.floor());
+      Predicate<Member> suits;
       if (isUnwanted(id, holder)) {
-        return this::welcomes;
-      } else if (sheds(id, holder) && !isCrowded(requireNonNull(members.reconciled(holder)))) {
-        homes = homes.or(near.and(member -> empty.get(member.peer.number)));
-      } else if (sheds(id, holder)) {
-        homes = members.zones.areSites() ? homes.or(near) : _ -> true;
+        suits = this::welcomes;
+      } else if (!sheds(id, holder)) {
+        continue;
+      } else if (!isCrowded(requireNonNull(members.reconciled(holder)))) {
+        suits = near.and(member -> empty.get(member.peer.number)).and(this::relieves);
+      } else {
+        suits = members.zones.areSites() ? near.and(this::relieves) : this::relieves;
       }
+      List<PeerRecord> others = new ArrayList<>(coming);
+      holders.stream().filter(peer -> !peer.equals(holder)).forEach(others::add);
+      Predicate<PeerRecord> apart = separation.movesOf(id, holder, others);
+      homes = homes.or(suits.and(member -> apart.test(member.peer)));
     }
-    return homes.and(this::relieves);
+    return homes;
   }
 
   /** A copy is no better off on an emptier disk that is away when the jobs run. */

@@ -75,9 +75,9 @@ public final class Placer {
     this.loop = loop;
     peers = catalogue.peers;
     this.members = members;
-    balance = new Balance(catalogue, members);
-    yardsticks = new Yardsticks(members);
     headroom = new Headroom(loop);
+    balance = new Balance(catalogue, members, headroom);
+    yardsticks = new Yardsticks(members);
   }
 
   public Placements place(Place request, String writerFloor) {

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import org.deskfarm.core.store.placement.Headroom;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
+import org.deskfarm.core.store.placement.Separation;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.ParityGroup;
@@ -104,7 +105,10 @@ final class Evictor {
             table.holders(id).stream()
                 .filter(peer -> peer.stays() && !peer.equals(member.peer))
                 .toList();
-        if (!parity && suffice(keepers) && !isOnlyOneOffSite(member, keepers)) {
+        if (!parity
+            && suffice(keepers)
+            && !Separation.needs(keepers, member.peer)
+            && !isOnlyOneOffSite(member, keepers)) {
           shortfall -= table.size(id);
           trimmer.trim(member, id, keepers, begin(member, id));
         } else if (parity

@@ -55,7 +55,8 @@ final class Mover {
     var spread = new Spread(holders);
     makingWay.stream()
         .filter(old -> old.reconciled && reconcilers.apply(old).canTrim())
-        .filter(old -> holders.contains(old.peer) && suffice(id, keepers(holders, old), target))
+        .filter(
+            old -> holders.contains(old.peer) && suffice(id, keepers(holders, old), old, target))
         .max(
             Comparator.comparingLong(
                 old -> Spread.rank(spread.onSite(old.peer), spread.onFloor(old.peer))))
@@ -63,8 +64,10 @@ final class Mover {
             old -> trimmer.replace(old, id, keepers(holders, old), target, underway.rest(id)));
   }
 
-  private boolean suffice(long id, List<PeerRecord> keepers, Member target) {
-    return keepers.contains(target.peer)
+  private boolean suffice(long id, List<PeerRecord> keepers, Member old, Member target) {
+    List<PeerRecord> others = new ArrayList<>(keepers);
+    return others.remove(target.peer)
+        && balance.separation.movesOf(id, old.peer, others).test(target.peer)
         && keepers.size() >= catalogue.holdings.wantedCopies(id)
         && (keepers.size() == 1
             || !(members.confined(keepers) || members.inOneOfSeveralSites(keepers)));

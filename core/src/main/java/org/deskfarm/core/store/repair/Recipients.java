@@ -76,9 +76,13 @@ final class Recipients {
   @Nullable Member target(long id, Need need, boolean nearby) {
     Predicate<Member> eligible = member -> mayTake(member, id, need);
     if (need == Need.MOVE) {
+      List<PeerRecord> coming =
+          table.kind(id) == ObjectPurpose.PARITY
+              ? underway.targets(requireNonNull(table.group(id)).parity())
+              : List.of();
       eligible =
           eligible
-              .and(placer.balance.homesFor(id, table.holders(id)))
+              .and(placer.balance.homesFor(id, coming))
               .and(other -> placer.balance.keepsRoom(other, table.size(id)))
               .and(
                   other ->
@@ -202,6 +206,10 @@ final class Recipients {
     String place = members.confinement(holders);
     if (place != null) {
       return member -> !Floors.contains(place, member.floor());
+    }
+    Predicate<PeerRecord> apart = placer.balance.separation.remedy(holders);
+    if (apart != null) {
+      return member -> apart.test(member.peer);
     }
     String site = placer.balance.thirdSite(id, holders);
     if (site != null) {

@@ -324,6 +324,7 @@ public final class RedundancyMonitor {
     if (committed
         && present <= wanted + 1
         && (members.confined(holders)
+            || balance.separation.remedy(holders) != null
             || balance.shortZone(id, holders) != null
             || (!isBeingRead(id) && balance.thirdSite(id, holders) != null))) {
       wanted = holders.size() + 1;

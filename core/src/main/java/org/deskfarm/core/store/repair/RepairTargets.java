@@ -16,6 +16,7 @@ import org.deskfarm.core.store.placement.Locator;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.placement.Placer;
+import org.deskfarm.core.store.placement.Separation;
 import org.deskfarm.core.store.placement.Spread;
 import org.deskfarm.core.store.state.AvailabilityHistory;
 import org.deskfarm.core.store.state.ObjectPurpose;
@@ -173,10 +174,12 @@ final class RepairTargets {
 
   /**
    * A misplaced copy; or else the one with most in common with the others, on the fullest disk. The
-   * only copy in a second site stays, and in a third unless its disk is crowded.
+   * only copy in a second site stays, and in a third unless its disk is crowded. So does one that
+   * {@link Separation} needs.
    */
   Member toTrim(long id, List<Member> present) {
-    var spread = new Spread(present.stream().map(member -> member.peer).toList());
+    List<PeerRecord> holders = present.stream().map(member -> member.peer).toList();
+    var spread = new Spread(holders);
     Comparator<Member> crowding =
         Comparator.comparingLong(
             member ->
@@ -184,6 +187,11 @@ final class RepairTargets {
                     spread.onSite(member.peer) == 1
                             && (spread.sites() == 2
                                 || (spread.sites() == 3 && balance.hasRoom(member)))
+                        ? 0
+                        : 1,
+                    Separation.needs(
+                            holders.stream().filter(peer -> !peer.equals(member.peer)).toList(),
+                            member.peer)
                         ? 0
                         : 1,
                     balance.misplaced(id, member.peer) ? 1 : 0,
