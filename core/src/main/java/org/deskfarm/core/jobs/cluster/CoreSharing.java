@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,6 +56,7 @@ public final class CoreSharing {
 
   private final Map<Long, Pool> pools = new LinkedHashMap<>();
   private final Map<WorkerState, List<WorkerState>> neighbours = new HashMap<>();
+  private final Set<WorkerState> present = new HashSet<>();
   private final Predicate<WorkerState> ready;
   private final DoubleSupplier departureRate;
 
@@ -64,7 +66,6 @@ public final class CoreSharing {
   private boolean changed;
   private double staffedByCold = 1;
   private int reserveSlots;
-  private int peers;
 
   /** A peer that isn't {@code ready} for tasks is on duty only if no other can have its cores. */
   CoreSharing(Predicate<WorkerState> ready, DoubleSupplier departureRate) {
@@ -73,7 +74,7 @@ public final class CoreSharing {
   }
 
   void joined(WorkerState worker) {
-    peers++;
+    present.add(worker);
     forgetNeighbours(worker);
     for (CorePool stated : worker.pools()) {
       Pool pool = pools.computeIfAbsent(stated.getId(), _ -> new Pool());
@@ -85,7 +86,7 @@ public final class CoreSharing {
   }
 
   void left(WorkerState worker) {
-    peers--;
+    present.remove(worker);
     forgetNeighbours(worker);
     neighbours.remove(worker);
     for (CorePool stated : worker.pools()) {
@@ -104,7 +105,8 @@ public final class CoreSharing {
   public void review(boolean jobsRun, long now) {
     double unstaffed =
         UNSTAFFED_PER_RATE
-            * Math.max(0, departureRate.getAsDouble() - ODD_DEPARTURES / Math.max(1, peers));
+            * Math.max(
+                0, departureRate.getAsDouble() - ODD_DEPARTURES / Math.max(1, present.size()));
     double staffed =
         Math.max(LEAST_STAFFED, 1 - Math.floor(STAFFING_STEPS * unstaffed) / STAFFING_STEPS);
     changed |= staffed != staffedByCold;
@@ -148,10 +150,12 @@ public final class CoreSharing {
 
   /**
    * The other peers of this one's floor and crowded machine, whose disks are as near as its own.
-   * Each peer has them in another order.
+   * Each peer has them in another order. One that has left has none.
    */
   public List<WorkerState> neighbours(WorkerState worker) {
-    return neighbours.computeIfAbsent(worker, this::findNeighbours);
+    return !present.contains(worker)
+        ? List.of()
+        : neighbours.computeIfAbsent(worker, this::findNeighbours);
   }
 
   private List<WorkerState> findNeighbours(WorkerState worker) {

@@ -6,7 +6,9 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.format.wire.DoubtedOutput;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskResult;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What becomes of one job's outputs that have {@link TaskResult#getDoubtsList doubts}. None ever
  * counts: its PC leaves the job, and the task runs elsewhere. If too many leave, the fault is taken
- * to be the job's. A new leader starts afresh, and learns the same. See journal/doubts.md.
+ * to be the job's. The log has each such output, for the next leader. See journal/doubts.md.
  */
 public final class Doubts {
   /** So many PCs' doubts of one task end the job, so that one bad record can't evict an office. */
@@ -70,25 +72,52 @@ public final class Doubts {
       if (doubted != null
           && records < doubted.mostRecords
           && (doubted.shorterOn == null || doubted.shorterOn.equals(pc))) {
-        doubted.shorterOn = pc;
+        take(describe(task, pc, result));
         return Verdict.NEEDS_SECOND_PC;
       }
       return Verdict.COUNTS;
     }
-    Kind kind = kindOf(task);
-    kind.left.add(pc);
-    kind.lastDoubt =
-        "%s (%s on PC %s)"
-            .formatted(
-                result.getDoubtsList().stream().limit(NAMED).collect(Collectors.joining("; ")),
-                Tasks.label(task),
-                pc);
-    DoubtedTask doubted = open.computeIfAbsent(Tasks.key(task), _ -> new DoubtedTask());
-    doubted.mostRecords = Math.max(doubted.mostRecords, records);
-    if (doubted.pcs.add(pc) && doubted.pcs.size() == MOST_PCS_PER_TASK) {
-      failure = words(kind, doubted.pcs);
-    }
+    take(describe(task, pc, result));
     return Verdict.PC_LEAVES;
+  }
+
+  /** For the log, of an output that doesn't count. */
+  public static DoubtedOutput describe(TaskName task, String pc, TaskResult result) {
+    return DoubtedOutput.newBuilder()
+        .setTask(task)
+        .setPeer(pc)
+        .setRecords(result.getOutput().getOutputRecords())
+        .setDoubts(result.getDoubtsList().stream().limit(NAMED).collect(Collectors.joining("; ")))
+        .build();
+  }
+
+  /** Of an output that didn't count, under this leader or an earlier one. */
+  public void take(DoubtedOutput output) {
+    TaskName task = output.getTask();
+    String pc = output.getPeer();
+    DoubtedTask doubted = open.computeIfAbsent(Tasks.key(task), _ -> new DoubtedTask());
+    doubted.mostRecords = Math.max(doubted.mostRecords, output.getRecords());
+    if (output.getDoubts().isEmpty()) {
+      doubted.shorterOn = pc;
+    } else if (pc.isEmpty()) {
+      kindOf(task).lastDoubt = "%s (%s)".formatted(output.getDoubts(), Tasks.label(task));
+    } else {
+      Kind kind = kindOf(task);
+      kind.ran.add(pc);
+      kind.left.add(pc);
+      kind.lastDoubt = "%s (%s on PC %s)".formatted(output.getDoubts(), Tasks.label(task), pc);
+      if (doubted.pcs.add(pc) && doubted.pcs.size() == MOST_PCS_PER_TASK) {
+        failure = words(kind, doubted.pcs);
+      }
+    }
+    if (output.getSettled()) {
+      won(task);
+    }
+  }
+
+  /** The PCs that must get no more of the job's tasks. */
+  public Stream<String> left() {
+    return Stream.concat(maps.left.stream(), reduces.left.stream());
   }
 
   /** An output that counts may yet be refused by the log, so its task is doubted until now. */

@@ -140,9 +140,12 @@ public final class JobZones {
   /** One of the peer's floor, at random. Null if its zone has no links between floors to spare. */
   public @Nullable WorkerState anyOnFloorOf(WorkerState worker) {
     List<WorkerState> there = byFloor.get(worker.session.floor());
-    return there == null || there.size() == working.getOrDefault(of(worker), there).size()
-        ? null
-        : there.get(context.loop.random().nextInt(there.size()));
+    if (there == null || there.size() == working.getOrDefault(of(worker), there).size()) {
+      return null;
+    }
+    WorkerState drawn = there.get(context.loop.random().nextInt(there.size()));
+    // The list is as of the last review.
+    return context.worker(drawn.session) == null ? worker : drawn;
   }
 
   /** {@code fit} are the peers that the job may use. Returns them by zone. */

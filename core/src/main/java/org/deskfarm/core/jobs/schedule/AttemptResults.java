@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs.schedule;
 import java.util.List;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.doubts.Doubts;
 import org.deskfarm.core.jobs.doubts.Doubts.Verdict;
 import org.deskfarm.core.jobs.layout.MapDisagreements;
 import org.deskfarm.core.jobs.shuffle.RunExchange;
@@ -83,8 +84,16 @@ final class AttemptResults {
       propose(attempt, WinnerRecords.asFarAsItGot(attempt, done));
       return;
     }
-    planner.gaveUp(attempt);
-    attempts.discard(attempt);
+    keepUntilLogged(attempt);
+    records.append(
+        JobRecord.newBuilder().setDoubted(Doubts.describe(attempt.task, peer, done.getResult())),
+        () -> {
+          if (attempts.get(attempt.id) != null) {
+            planner.gaveUp(attempt);
+            attempts.discard(attempt);
+            roomMade.run();
+          }
+        });
     if (verdict == Verdict.PC_LEAVES) {
       planner.expel(peer);
       attempts.discardAll(each -> each.worker.name().equals(peer));
@@ -97,16 +106,22 @@ final class AttemptResults {
       String failure = planner.doubts.failure(context.eligible.of(job).size());
       if (failure != null) {
         stopping = true;
-        records.append(JobRecord.newBuilder().setStop(failure), () -> {});
+        records.append(
+            JobRecord.newBuilder().setStop(failure).setKeepMillis(FailureClassifier.KEEP_MILLIS),
+            () -> {});
       }
     }
   }
 
   /** The host keeps the result until it is retired, in case this leader falls before the commit. */
-  private void propose(Attempt attempt, AttemptDone done) {
+  private void keepUntilLogged(Attempt attempt) {
     attempt.reported = true;
     attempts.proposed(attempt);
     attempt.worker.attempts.remove(attempt);
+  }
+
+  private void propose(Attempt attempt, AttemptDone done) {
+    keepUntilLogged(attempt);
     planner.succeeded(attempt, done);
     exchange.succeeded(attempt, done, attempts.all());
     attempts.discardRivals(attempt);

@@ -19,6 +19,7 @@ import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.GroupSummary;
 import org.deskfarm.format.wire.Ousting;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FailureClassifier {
   /** From a failure in the evening until someone is at a desk. */
-  private static final long KEEP_MILLIS = Duration.ofHours(16).toMillis();
+  static final long KEEP_MILLIS = Duration.ofHours(16).toMillis();
 
   /** Each such failure costs the object a bad copy, and it has no more than these. */
   private static final int EXCUSES_PER_OBJECT = 6;
@@ -244,7 +245,7 @@ final class FailureClassifier {
       }
     }
     for (ShippedFile file : task.getShippedList()) {
-      if (file.getManifest().getChunksList().stream().anyMatch(damaged)) {
+      if (Splits.read(file.getManifest()).anyMatch(damaged)) {
         return file.getManifest().getKey();
       }
     }

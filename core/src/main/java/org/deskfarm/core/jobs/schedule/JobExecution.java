@@ -167,7 +167,12 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   }
 
   boolean slight() {
-    return planner.slight(demand());
+    return planner.slight(licences.capped((long) demand() + planner.waitingTasks()));
+  }
+
+  /** How many slots it could fill with so many tasks. */
+  long slotsFor(long tasks) {
+    return licences.capped(tasks);
   }
 
   /** How long its pending maps will take at least, as of the last review. */
@@ -304,7 +309,13 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   void progress(WorkerState worker, AttemptProgress progress, boolean joining) {
     attempts.begin(progress.getAttempt(), progress.getStageMillis());
     Attempt attempt =
-        find(progress.getAttempt(), progress.getTask(), progress.getReplaces(), worker, joining);
+        find(
+            progress.getAttempt(),
+            progress.getTask(),
+            progress.getReplaces(),
+            worker,
+            joining,
+            progress.getStage() == Stage.STORING);
     if (attempt != null) {
       attempt.update(progress, context.now());
       worker.waiting = progress.getWaiting();
@@ -324,7 +335,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     boolean adoptable =
         joining || (attempts.mayStillCount(report.getAttempt()) && report.getResult().hasOutput());
     Attempt attempt =
-        find(report.getAttempt(), report.getTask(), report.getReplaces(), worker, adoptable);
+        find(report.getAttempt(), report.getTask(), report.getReplaces(), worker, adoptable, true);
     if (attempt == null) {
       return;
     }
@@ -388,6 +399,10 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     Predicate<Attempt> excused = exchange.excused();
     for (Attempt stuck : exchange.stalled(attempts.all(), excused)) {
       planner.madeWay(stuck);
+      attempts.discard(stuck);
+    }
+    for (Attempt stuck : licences.stuck()) {
+      planner.heldUpTheJob(stuck);
       attempts.discard(stuck);
     }
     planner.review(attempts.all(), lost, excused);
@@ -517,7 +532,12 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
 
   /** The attempt that a report speaks of. A joining peer's attempts are adopted if still of use. */
   private @Nullable Attempt find(
-      long id, TaskName task, long replaces, WorkerState worker, boolean joining) {
+      long id,
+      TaskName task,
+      long replaces,
+      WorkerState worker,
+      boolean joining,
+      boolean computed) {
     Attempt attempt = attempts.get(id);
     if (attempt != null) {
       attempts.heardOf(attempt);
@@ -527,9 +547,9 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     }
     if (joining && job.mayWin(id)) {
       boolean open = job.winners.open(task);
-      if (open || (replaces != 0 && exchange.stillLost(task, replaces))) {
+      if ((open || (replaces != 0 && exchange.stillLost(task, replaces)))
+          && licences.adopt(id, computed)) {
         ids.voidWork.adopted(id);
-        licences.adopted(id);
         records.adopted();
         rerun.add(replaces);
         return attempts.enter(id, task, worker, open ? 0 : replaces, true);

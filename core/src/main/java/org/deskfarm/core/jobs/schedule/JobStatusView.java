@@ -11,6 +11,7 @@ import org.deskfarm.core.jobs.state.StageIds;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.core.store.leader.ObjectLocations;
 import org.deskfarm.format.Replication;
+import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.ShippedFile;
@@ -151,7 +152,7 @@ public final class JobStatusView {
                     f ->
                         new Part(
                             StageIds.isStage(run.job.id()) ? f.getPath() : f.getName(),
-                            f.getManifest().getChunksList())))
+                            Splits.read(f.getManifest()).toList())))
         .filter(part -> !Tasks.objects(part.chunks).stream().allMatch(store::readable))
         .toList();
   }

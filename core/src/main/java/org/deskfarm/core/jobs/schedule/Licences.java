@@ -2,6 +2,7 @@ package org.deskfarm.core.jobs.schedule;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.Attempt;
@@ -54,24 +55,50 @@ final class Licences {
     return attempts.all().size() + endedBy.size() + unseen < most;
   }
 
+  /** How many of so many tasks could run at once. */
+  long capped(long tasks) {
+    return limited() ? Math.min(most, tasks) : tasks;
+  }
+
   void givenUp(Attempt attempt) {
-    if (limited() && attempt.stage != Stage.STORING) {
+    if (limited() && attempt.stage != Stage.STORING && !attempt.reported) {
       boolean unheard =
           attempt.setback == Span.Outcome.DEPARTED || attempt.worker.session.late(context.now());
       endedBy.put(attempt.id, context.now() + (unheard ? CUT_OFF_MILLIS : STOPPING_MILLIS));
     }
   }
 
-  /** Its peer has brought it to this leader. */
-  void adopted(long attempt) {
-    if (endedBy.remove(attempt) == null) {
-      unseen = Math.max(0, unseen - 1);
+  /**
+   * A peer has brought an attempt to this leader. Returns false if its licence has gone to another
+   * meanwhile, as when its PC has slept, and it must stop. One that has {@code computed} needs
+   * none.
+   */
+  boolean adopt(long attempt, boolean computed) {
+    boolean free = anyFree();
+    if (endedBy.remove(attempt) != null) {
+      return true;
+    } else if (unseen > 0) {
+      unseen--;
+      return true;
+    } else if (!free && !computed) {
+      endedBy.put(attempt, context.now() + STOPPING_MILLIS);
+      return false;
     }
+    return true;
   }
 
   /** Its peer has said that it is over. */
   void ended(long attempt) {
     endedBy.remove(attempt);
+  }
+
+  /** The attempts that stand still in a transfer, and leave no licence for a rival to do better. */
+  List<Attempt> stuck() {
+    return anyFree()
+        ? List.of()
+        : attempts.all().stream()
+            .filter(each -> !each.reported && each.stuck(context.now()))
+            .toList();
   }
 
   /** Reduces that wait for a map must not keep it from running. */

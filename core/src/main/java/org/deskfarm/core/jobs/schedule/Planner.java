@@ -28,6 +28,7 @@ import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.Replication;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.BandMove;
+import org.deskfarm.format.wire.DoubtedOutput;
 import org.deskfarm.format.wire.KeySample;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.TaskName;
@@ -48,6 +49,8 @@ final class Planner {
   private static final double QUICK_IMPORT_SECONDS = 0.25;
 
   private static final int SLIGHT_PART = 4;
+
+  private static final long SHUNNED_MILLIS = 10 * Attempt.STUCK_MILLIS;
 
   /** Splits that are looked up when a job begins; and in each tick, however busy. */
   private static final int FIRST_SURVEY = 5_000;
@@ -140,8 +143,18 @@ final class Planner {
         new ReducePlanner(job, context, homes, merges, sizes, costs, speculator, crossings, paces);
     backups = new Backups(job, context, bands, crossings, costs, speculator);
     urgent = new UrgentTasks(job, context, this);
+    job.doubts.all().forEach(this::recall);
+    doubts.left().forEach(this::expel);
     startedAt = context.now();
     progressedAt = startedAt;
+  }
+
+  /** A doubted task stays in one piece, or its outputs' lengths could not be compared. */
+  private void recall(DoubtedOutput output) {
+    doubts.take(output);
+    if (!output.getSettled() && job.winners.open(output.getTask())) {
+      claims.hold(output.getTask());
+    }
   }
 
   /** The layout to log, once any sample is in and the peers that will work are known. */
@@ -332,8 +345,8 @@ final class Planner {
    * Whether the job is soon gone, or wants so few slots that it can have them between another's
    * maps.
    */
-  boolean slight(int demand) {
-    return sizer.passing() || SLIGHT_PART * ((long) demand + waitingTasks()) <= context.slots();
+  boolean slight(long slotsWanted) {
+    return sizer.passing() || SLIGHT_PART * slotsWanted <= context.slots();
   }
 
   /** An {@code adopted} attempt was started by an earlier leader. */
@@ -449,6 +462,12 @@ final class Planner {
   /** It stood still, so other peers are offered its task first. */
   void madeWay(Attempt attempt) {
     blocklist.gaveUp(Tasks.key(attempt.task), attempt.worker.name());
+  }
+
+  /** The same, and so are all other tasks for a while, since each would stop the job as long. */
+  void heldUpTheJob(Attempt attempt) {
+    madeWay(attempt);
+    distrust(attempt.worker.name(), context.now() + SHUNNED_MILLIS);
   }
 
   /** Looks up where some more of the input is. */

@@ -65,7 +65,10 @@ final class Preemption {
     Victims victims = null;
     for (JobExecution claimant : claimants) {
       long surplus = runs.stream().mapToLong(other -> surplus(other, claimant)).sum();
-      long owed = surplus > 0 && claimant.hasWork() ? claimant.planner.waitingTasks() : 0;
+      long owed =
+          surplus > 0 && claimant.hasWork()
+              ? claimant.slotsFor(claimant.planner.waitingTasks())
+              : 0;
       if (owed > 0 && !earlier.containsKey(claimant)) {
         // It gets the free slots first.
         credits.put(claimant, 0L);

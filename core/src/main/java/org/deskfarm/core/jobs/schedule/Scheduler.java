@@ -282,11 +282,12 @@ public final class Scheduler {
   /** Whether the job has work for a good part of the office, so that repair should yield to it. */
   private boolean large(JobExecution run) {
     return LARGE_JOB_SHARE * context.slots()
-        <= Math.max(run.job.splits.count(), run.job.winners.reduceTasks());
+        <= run.slotsFor(Math.max(run.job.splits.count(), run.job.winners.reduceTasks()));
   }
 
   private boolean fillsOffice(JobExecution run) {
-    return !run.attempts().isEmpty() && run.demand() + run.planner.tasksLeft() >= context.slots();
+    return !run.attempts().isEmpty()
+        && run.slotsFor((long) run.demand() + run.planner.tasksLeft()) >= context.slots();
   }
 
   private boolean adopted() {

@@ -71,9 +71,14 @@ final class TaskClaims {
   void retry(Attempt attempt) {
     // If a rival is at work, a retry could start after that one has won.
     if (attempt.replaces == 0 && !contested(attempt.task)) {
-      claim(attempt.task);
-      retries.add(attempt.task);
+      hold(attempt.task);
     }
+  }
+
+  /** The task is to run again as it is. */
+  void hold(TaskName task) {
+    claim(task);
+    retries.add(task);
   }
 
   /** {@code lost} are the tasks whose outputs must be made again. */

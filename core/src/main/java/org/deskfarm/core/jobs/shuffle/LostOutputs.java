@@ -20,7 +20,6 @@ import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.TaskName;
-import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Winner;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -166,13 +165,10 @@ final class LostOutputs {
     }
   }
 
-  /** Returns whether the output is in reach. */
-  private boolean needed(Winner winner, int band, long now) {
-    boolean readable = readable(winner, now);
-    if (!readable) {
+  private void needed(Winner winner, int band, long now) {
+    if (!readable(winner, now)) {
       lose(winner, now).neededUntil.put(band, now + NEED_LASTS_MILLIS);
     }
-    return readable;
   }
 
   /** Whether this attempt is the task's winner, and its output is out of reach. */
@@ -197,11 +193,14 @@ final class LostOutputs {
         && loss.missed.stream().allMatch(id -> store.awayHolders(id).stream().anyMatch(answers));
   }
 
-  /** The commit needs every part. */
+  /** The commit needs every part and kept file, and no run. */
   boolean partsInReach(long now) {
     boolean all = true;
     for (Winner part : job.published()) {
-      all &= needed(part, 0, now);
+      if (lastingOutOfReach(part, now).findAny().isPresent()) {
+        lose(part, now);
+        all = false;
+      }
     }
     return all;
   }
@@ -335,14 +334,16 @@ final class LostOutputs {
   }
 
   private List<Long> missed(Loss loss, long now) {
-    TaskOutput output = loss.winner.getOutput();
-    if (output.getRunsCount() == 0) {
-      return unreadable(loss.winner, now).toList();
-    }
-    return output.getRunsList().stream()
-        .filter(run -> missed(loss, run, now))
-        .map(run -> run.getObject().getId())
-        .toList();
+    Stream<Long> runs =
+        loss.winner.getOutput().getRunsList().stream()
+            .filter(run -> missed(loss, run, now))
+            .map(run -> run.getObject().getId());
+    return Stream.concat(runs, lastingOutOfReach(loss.winner, now)).toList();
+  }
+
+  private Stream<Long> lastingOutOfReach(Winner winner, long now) {
+    return Tasks.lastingObjects(winner.getOutput()).stream()
+        .filter(id -> outOfReach(winner, id, now));
   }
 
   /** A run with a present holder is given up only once a reader has tried for it. */

@@ -317,7 +317,8 @@ public final class JobTable {
       case PURITY -> job.judge(record.getPurity());
       case CANCEL -> job.end(JobState.CANCELLED, "cancelled by " + user.name(), time);
       case PRIORITY -> job.setPriority(record.getPriority());
-      case STOP -> job.end(JobState.FAILED, record.getStop(), time);
+      case STOP -> job.stop(record.getStop(), record.getKeepMillis(), time);
+      case DOUBTED -> job.doubts.add(record.getDoubted());
       case COMMIT,
           SUBMIT,
           RESTART_UNDER,

@@ -63,6 +63,7 @@ public final class LoggedJob {
   public final Winners winners;
   public final JobHistory history;
   public final KeptWork kept;
+  public final LoggedDoubts doubts;
 
   /** The release that its winners were made by. */
   public final String release;
@@ -92,6 +93,7 @@ public final class LoggedJob {
     leases = new ArrayList<>(image.getLeasesList());
     leaseHolder = image.getLeaseHolder();
     retryBudget = new RetryBudget(image.getStrikesList());
+    doubts = new LoggedDoubts(image.getDoubtsList());
     kept = new KeptWork(this, storage, image.getKept());
     suspension = image.hasSuspension() ? image.getSuspension() : null;
   }
@@ -112,6 +114,7 @@ public final class LoggedJob {
         .addAllWinners(winners.maps())
         .addAllWinners(winners.reduces())
         .setShuffle(shuffle.image().setSplitHashes(winners.splitHashes()))
+        .addAllDoubts(doubts.all())
         .addAllStrikes(retryBudget.image());
   }
 
@@ -240,6 +243,7 @@ public final class LoggedJob {
           i < winner.getOutput().getRunsCount() ? Purpose.MAP_OUTPUT : Purpose.FILE);
     }
     oust(winners.add(winner), done.getTask());
+    doubts.won(done.getTask());
     boolean pure = kept.entered(winner);
     history.count(winner, splits.bytes(winner.getTask()), share(winner), 1);
     history.won(done, won.getPeer(), input(done.getTask()), winners, time);
@@ -275,6 +279,7 @@ public final class LoggedJob {
             .setKept(kept.restartedUnder(next))
             .clearInputTraits()
             .clearStrikes()
+            .clearDoubts()
             .setShuffle(ShuffleImage.newBuilder().setWantedRanges(shuffle.wantedAfresh()));
     var restarted = new LoggedJob(fresh.build(), history, storage);
     history.tasksChanged(restarted.winners);
@@ -296,14 +301,18 @@ public final class LoggedJob {
     history.failed(setback, input(setback.getTask()));
     if (!setback.getExcused() && retryBudget.add(setback)) {
       String where = Tasks.label(setback.getTask()) + " on PC " + setback.getPeer();
-      String why = failure.getMessage() + " (" + where + ")";
-      // Of a query's stages, only one that stores what a function gives is dear enough to keep.
-      if (setback.getKeepMillis() > 0
-          && (!StageIds.isStage(id()) || spec.getProgram().getFunctionColumnsCount() > 0)) {
-        suspend(why, setback.getKeepMillis(), time);
-      } else {
-        end(JobState.FAILED, why, time);
-      }
+      stop(failure.getMessage() + " (" + where + ")", setback.getKeepMillis(), time);
+    }
+  }
+
+  /** Fails, and keeps its work for so long. */
+  void stop(String why, long keepMillis, long time) {
+    // Of a query's stages, only one that stores what a function gives is dear enough to keep.
+    if (keepMillis > 0
+        && (!StageIds.isStage(id()) || spec.getProgram().getFunctionColumnsCount() > 0)) {
+      suspend(why, keepMillis, time);
+    } else {
+      end(JobState.FAILED, why, time);
     }
   }
 
@@ -504,6 +513,7 @@ public final class LoggedJob {
       spec = changed.build();
     }
     retryBudget.clear();
+    doubts.pardonPcs();
     storage.setInputIdle(id(), false);
     openLease(resumption.getLeader());
     history.resumed(time);

@@ -241,8 +241,14 @@ final class Ledger {
             : IntStream.range(0, spec.getMaps()).mapToObj(Code::generated).sorted().toList();
     List<Long> actual = contents.records(chunks);
     trace.require(actual.equals(expected), "promise 2:", name, "has", actual, "and not", expected);
+    // The kept files come between _SUCCESS and the parts.
+    int kept =
+        spec.getProgram().getStreaming().getKeepFilesCount() == 0
+            ? 0
+            : status.getMapsDone() + status.getRangesDone();
     trace.require(
-        status.getReducers() == 0 || grouped(parts, status.getReducers()),
+        status.getReducers() == 0
+            || grouped(parts.subList(kept, parts.size()), status.getReducers()),
         "promise 2:",
         name,
         "has keys out of place");

@@ -163,6 +163,7 @@ final class ModelAttempt extends AttemptSteps {
       store(
           order,
           output.toBuilder()
+              .addAllFiles(engine.keptFiles())
               .setOutputRecords(output.getOutputRecords() + pc.extraRecords.applyAsInt(name))
               .build());
     }

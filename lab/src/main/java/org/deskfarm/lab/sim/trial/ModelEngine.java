@@ -15,6 +15,7 @@ import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Boundary;
 import org.deskfarm.format.wire.GroupSummary;
 import org.deskfarm.format.wire.KeySample;
+import org.deskfarm.format.wire.LeftFile;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.Purpose;
@@ -60,6 +61,20 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
       return output.build();
     }
     return (task.getReducers() == 0 ? part(output, rows) : shuffle(output, rows)).build();
+  }
+
+  /** One with no records, if the job keeps any. */
+  List<LeftFile> keptFiles() {
+    if (task.getProgram().getStreaming().getKeepFilesCount() == 0
+        || task.getMap().getSampleKeys() > 0) {
+      return List.of();
+    }
+    long id = task.getAttempt() + ObjectIds.PER_ATTEMPT * 3 / 4;
+    var file = LeftFile.newBuilder().setName("model.out");
+    file.addChunksBuilder()
+        .setObject(contents.create(id, task.getJob(), Purpose.FILE, List.of()))
+        .setLength(1);
+    return List.of(file.build());
   }
 
   /** It stops early now and then, as for items that prove slow. */

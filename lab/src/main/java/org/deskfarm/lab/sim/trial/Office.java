@@ -80,6 +80,8 @@ final class Office implements World {
               .setMayHoldSeat(true);
       if (plan.sharesCores) {
         info.addCorePoolsBuilder().setId(number / PCS_PER_POOL).setCores(CORES_PER_POOL);
+      } else {
+        info.addCorePoolsBuilder().setId(number).setCores(plan.slots);
       }
       var disk = new ObjectDisk(timeline.random().nextLong());
       pcs.add(new Pc(this, info.build(), new VirtualSeatDisk(timeline, number == 0), disk));

@@ -46,6 +46,9 @@ public final class Trial {
   /** From this seed on, jobs meet {@link UnmendedFaults}. */
   static final long FIRST_UNMENDED = 60_000_000;
 
+  /** From this seed on, those jobs have {@link JobOptions}, and most offices two sites. */
+  static final long FIRST_VARIED = 70_000_000;
+
   /** From this seed on, all the seeds below it come again on PCs that share their cores. */
   static final long FIRST_SHARING_CORES = 100_000_000;
 
@@ -93,7 +96,7 @@ public final class Trial {
         allowWaking(office);
       }
       if (seed >= FIRST_UNMENDED) {
-        new UnmendedFaults(office).play();
+        new UnmendedFaults(office, seed >= FIRST_VARIED).play();
       } else if (seed >= FIRST_IN_SITES && seed < FIRST_SYNCING) {
         playInSites(office, seed);
       } else if (seed >= FIRST_QUERYING) {
@@ -117,7 +120,15 @@ public final class Trial {
 
   private static Office.Plan plan(long seed) {
     var random = new SplittableRandom(~seed);
-    if (seed >= FIRST_UNMENDED) {
+    if (seed >= FIRST_VARIED && seed % 3 > 0) {
+      int floors = 1 + random.nextInt(2);
+      return new Office.Plan(
+              2 * floors * (3 + random.nextInt(3)),
+              floors,
+              1 + random.nextInt(2),
+              random.nextBoolean() ? BANDED_TRUNKS[0] : 0)
+          .inSites(2);
+    } else if (seed >= FIRST_UNMENDED) {
       return new Office.Plan(
           BANDED_SIZES[random.nextInt(BANDED_SIZES.length)],
           1 + random.nextInt(3),

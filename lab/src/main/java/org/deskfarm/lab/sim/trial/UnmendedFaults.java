@@ -23,16 +23,21 @@ final class UnmendedFaults {
   /** Twice the last resort against PCs that pass no data, and time to finish. */
   private static final long JOBS_MILLIS = 1_500_000;
 
+  private static final long SLOWEST_TASK_MILLIS = 900_000;
+
   /** A lost map is run again within this time, so a longer stall is for input. */
   private static final long SETTLED_MILLIS = 150_000;
 
   private final Office office;
   private final RandomGenerator random;
   private final User user;
+  private final boolean varied;
   private final Set<String> failed = new HashSet<>();
 
-  UnmendedFaults(Office office) {
+  /** {@code varied}: the jobs have {@link JobOptions}, and PCs also nap. */
+  UnmendedFaults(Office office, boolean varied) {
     this.office = office;
+    this.varied = varied;
     random = office.timeline.random().split();
     user = new User(office);
   }
@@ -58,10 +63,36 @@ final class UnmendedFaults {
         office.trace.note(pc, "fails for good, with the defect", pc.defect);
       }
     }
+    for (int naps = varied ? random.nextInt(4) : 0; naps > 0; naps--) {
+      nap();
+    }
     long settledAt = office.now() + SETTLED_MILLIS;
     for (long job : jobs) {
+      // One task at a time, with no backup, may rightly take hours on a PC that crawls.
+      for (int won = -1; varied && won < winners(job); ) {
+        won = winners(job);
+        office.timeline.runUntil(() -> office.ledger.outcome(job) != null, SLOWEST_TASK_MILLIS);
+      }
       office.awaitNo(JOBS_MILLIS, () -> unexplained(job, settledAt));
     }
+  }
+
+  private int winners(long job) {
+    return office.history.books().winners(job).size();
+  }
+
+  /** Of a PC that computes, if there is one. */
+  private void nap() {
+    office.runFor(random.nextLong(3_000));
+    office.attempts.stream()
+        .filter(each -> each.running() && each.pc.awake() && leavesAQuorum(each.pc))
+        .findFirst()
+        .ifPresent(
+            attempt -> {
+              Runnable wake = attempt.pc.sleep(random.nextBoolean());
+              office.runFor(random.nextLong(60_000));
+              wake.run();
+            });
   }
 
   private long submit(String output) {
@@ -75,9 +106,14 @@ final class UnmendedFaults {
             .setOutput(output)
             .setMaps(1 + random.nextInt(24))
             .setReducers(random.nextInt(9));
+    if (varied) {
+      JobOptions.draw(spec, random);
+    }
     Reply reply = user.await("a job was submitted", done -> user.submit(spec, done));
     office.await("it was accepted: " + reply, 0, () -> !reply.hasRefusal());
-    return reply.getJob().getStatus().getJob();
+    long job = reply.getJob().getStatus().getJob();
+    JobOptions.watchLicences(office, job, spec.getAtOnce());
+    return job;
   }
 
   private List<Consumer<Pc>> someFaults() {

@@ -133,6 +133,41 @@ class DoubtedOutputsTest {
     assertThat(figures.getOutputRecords()).isEqualTo(1);
   }
 
+  @EverySeed
+  void soItDoesUnderTheNextLeader(long seed) {
+    var scene = new Scene(seed, 7);
+    scene.office.runFor(30_000);
+    long job = scene.submit(scene.generator(5_000, 1).setNoMapBackups(true));
+    Pc first = scene.awaitAttempt(_ -> true).pc;
+    first.doubts = _ -> MISSING;
+    scene.office.pcs.stream().filter(pc -> !pc.equals(first)).forEach(pc -> pc.slowness = 5);
+    Pc second = scene.awaitAttempt(any -> !any.pc.equals(first)).pc;
+    second.extraRecords = _ -> -1;
+
+    Pc leader = scene.office.leader();
+    leader.crash();
+    scene.office.runFor(3_000);
+    leader.start();
+
+    assertThat(scene.awaitCommit(job).getOutputRecords()).isEqualTo(1);
+  }
+
+  @EverySeed
+  void aJobThatFailedForDoubtsIsRetriedWithItsMapsOnTheSamePcs(long seed) {
+    var scene = new Scene(seed, 3);
+    scene.office.pcs.forEach(pc -> pc.doubts = task -> task.hasRange() ? MISSING : List.of());
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 500, 2));
+    scene.office.ledger.jobs.mayFail.add(job);
+    assertThat(scene.awaitEnd(job).getState()).isEqualTo(JobState.FAILED);
+    scene.office.pcs.forEach(pc -> pc.doubts = _ -> List.of());
+    scene.office.attempts.clear();
+
+    assertThat(scene.retry(job).getRefusal().getMessage()).isEmpty();
+
+    scene.awaitCommit(job);
+    assertThat(scene.office.attempts).allMatch(attempt -> attempt.task.hasReduce());
+  }
+
   private static void cutShort(Pc pc) {
     pc.doubts = _ -> MISSING;
     pc.extraRecords = _ -> -1;

@@ -2,6 +2,7 @@ package org.deskfarm.lab.sim.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.deskfarm.format.wire.Stage;
@@ -66,6 +67,47 @@ class LicencesTest {
     scene.loseMapOutput(job);
 
     watchUntilCommit(job);
+  }
+
+  @EverySeed
+  void aPcThatWakesAfterItsLicenceHasGoneStopsItsTask(long seed) {
+    scene = new Scene(seed, 8);
+    long job = scene.submit(scene.generator(200_000, 5).setAtOnce(LICENCES));
+    watchFor(2_000);
+    Pc leader = scene.office.leader();
+    Runnable wake = scene.awaitAttempt(each -> !each.pc.equals(leader)).pc.sleep(true);
+    scene.office.runFor(50_000);
+
+    wake.run();
+    scene.office.runFor(5_000);
+
+    watchUntilCommit(job);
+  }
+
+  @EverySeed
+  void aTransferThatStandsStillGivesItsLicenceUp(long seed) {
+    for (Stage stage : List.of(Stage.FETCHING, Stage.STORING)) {
+      scene = new Scene(seed, 8);
+      long job = scene.submit(scene.job(Code.Kind.STEADY, 1_000, 2).setAtOnce(1));
+      scene.awaitAttempt(
+                  each -> each.stage == stage && (each.task.hasReduce() || stage == Stage.STORING))
+              .pc
+              .defect =
+          Pc.Defect.DROPS_STREAMS;
+
+      scene.awaitCommit(job);
+    }
+  }
+
+  @EverySeed
+  void aLicensedJobLeavesTheOtherSlotsToOneOfLowerPriority(long seed) {
+    scene = new Scene(seed, 8);
+    scene.submit(scene.generator(30_000, 100).setAtOnce(1));
+    scene.office.runFor(2_000);
+    long other = scene.submit(scene.generator(30_000, 100).setPriority(-1));
+    scene.office.runFor(100_000);
+
+    assertThat(scene.running().filter(each -> each.task.getJob() == other)).hasSizeGreaterThan(5);
   }
 
   private void cutOff(Pc pc) {

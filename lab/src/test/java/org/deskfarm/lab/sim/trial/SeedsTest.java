@@ -111,6 +111,14 @@ class SeedsTest {
     assertThat(outcomes).hasSize(20).filteredOn(outcome -> outcome.failure() != null).isEmpty();
   }
 
+  @Test
+  @Tag("slow")
+  void whateverItsOptionsAJobEndsOrNamesWhatItAwaits() {
+    List<Trial.Outcome> outcomes = Seeds.run(Trial.FIRST_VARIED, Trial.FIRST_VARIED + 29, THREADS);
+
+    assertThat(outcomes).hasSize(30).filteredOn(outcome -> outcome.failure() != null).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, Trial.FIRST_BANDED, Trial.FIRST_NIGHTLY, Trial.FIRST_QUERYING})
   @Tag("slow")
