@@ -97,7 +97,7 @@ final class ParquetPart {
 
   private void seal(Cut cut) throws IOException {
     long id = workload.getTask().getAttempt() + output.getChunksCount();
-    if ((id + 1) % IDS == 0) {
+    if (output.getChunksCount() == IDS - 1) {
       throw new TaskException(
           TaskFailure.Blame.INPUT,
           "One task of the query would write over %,d files. Partition by columns with fewer values."

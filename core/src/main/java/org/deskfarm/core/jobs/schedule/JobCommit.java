@@ -1,6 +1,5 @@
 package org.deskfarm.core.jobs.schedule;
 
-import java.util.List;
 import java.util.function.BiConsumer;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.shuffle.RunExchange;
@@ -8,7 +7,6 @@ import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.store.tags.Confirmations;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
-import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Preparation;
 import org.jspecify.annotations.Nullable;
 
@@ -48,12 +46,22 @@ final class JobCommit {
     if (!job.winners.complete() || logging) {
       return;
     }
+    if (job.history.state() == JobState.RUNNING && job.needsDrafting()) {
+      logging = true;
+      log.accept(
+          JobRecord.newBuilder().setDraft(true),
+          () -> {
+            logging = false;
+            advance();
+          });
+      return;
+    }
     boolean tagging = tags != null && !tags.isOver();
     // Its tags may be waiting for a part that is lost, which is slow to find out.
     if (tagging && context.now() < lookAgainAt) {
       return;
     }
-    lookAgainAt = context.now() + job.winners.parts().size() / PARTS_PER_MILLI;
+    lookAgainAt = context.now() + job.outputFileCount() / PARTS_PER_MILLI;
     if (!exchange.partsInReach()
         || tagging
         || !job.ready()
@@ -70,12 +78,7 @@ final class JobCommit {
     } else if (tags == null || (tags.isOver() && taggedObjects != job.digestOfObjects())) {
       close();
       taggedObjects = job.digestOfObjects();
-      List<NamedFile> files = job.outputFiles();
-      tags =
-          context
-              .store
-              .confirmations()
-              .prepare(preparation -> job.draft(files, preparation), _ -> advance());
+      tags = context.store.confirmations().prepare(job.draft(), _ -> advance());
     } else if (tags.isOver() && job.outputObjects().allMatch(this::hasHolderThatAnswers)) {
       append(
           JobRecord.newBuilder()

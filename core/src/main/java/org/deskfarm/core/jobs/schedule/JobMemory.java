@@ -69,9 +69,9 @@ public final class JobMemory {
           JobRecord.newBuilder()
               .setJob(outgrown.get().id())
               .setStop(
-                  "what its tasks report has outgrown the coordinator's memory. Give it fewer maps"
-                      + " or counters, or have DESKFARM_PEER_MEMORY raised on the PCs that may hold"
-                      + " a seat"));
+                  "what its tasks report has outgrown the coordinator's memory. Give it fewer maps,"
+                      + " counters, kept files or partitions, or have DESKFARM_PEER_MEMORY raised"
+                      + " on the PCs that may hold a seat"));
     }
     return outgrown.isPresent();
   }

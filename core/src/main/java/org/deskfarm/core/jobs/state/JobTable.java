@@ -318,6 +318,7 @@ public final class JobTable {
       case CANCEL -> job.end(JobState.CANCELLED, "cancelled by " + user.name(), time);
       case PRIORITY -> job.setPriority(record.getPriority());
       case STOP -> job.stop(record.getStop(), record.getKeepMillis(), time);
+      case DRAFT -> job.draftSome();
       case DOUBTED -> job.doubts.add(record.getDoubted());
       case COMMIT,
           SUBMIT,

@@ -3,8 +3,10 @@ package org.deskfarm.core.jobs.state;
 import java.util.stream.IntStream;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.Footprint;
+import org.deskfarm.format.wire.LeftFile;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
+import org.deskfarm.format.wire.WrittenFile;
 
 /** About how much of a seat's memory a job takes besides its frozen input and its history. */
 public final class JobWeight {
@@ -21,6 +23,9 @@ public final class JobWeight {
 
   /** Parsed, and as the leader lists its runs. */
   private static final int WINNER = 800;
+
+  /** A folder, and its file's name. */
+  private static final int PARTITION = 350;
 
   private static final int USUAL_WINNER_BYTES = 120;
 
@@ -73,8 +78,16 @@ public final class JobWeight {
     return Footprint.ofWork(winners(job.spec, job.winners.weight()));
   }
 
+  /** With the files that it has named, which are there beside it at the commit. */
   static long of(Winner winner) {
-    return WINNER + Footprint.ofMessage(winner.getSerializedSize());
+    long weight = WINNER + Footprint.ofMessage(winner.getSerializedSize());
+    for (LeftFile file : winner.getOutput().getFilesList()) {
+      weight += Footprint.ofFiles(1, 0) + Footprint.ofName(file.getName().length());
+    }
+    for (WrittenFile file : winner.getOutput().getWrittenList()) {
+      weight += Footprint.ofFiles(1, file.getSerializedSize()) + PARTITION;
+    }
+    return weight;
   }
 
   /** The commit copies them into the kept state. */

@@ -6,10 +6,11 @@ import static org.deskfarm.format.Replication.COPIES;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -18,10 +19,10 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.TaskMemory;
 import org.deskfarm.core.store.state.CommitDraft;
 import org.deskfarm.core.store.state.JobStorage;
+import org.deskfarm.core.store.state.OutputTree;
+import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.text.InputAgreement;
-import org.deskfarm.format.text.JoinedFile;
-import org.deskfarm.format.text.Misfits;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.JobImage;
@@ -49,7 +50,6 @@ import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskWon;
-import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +73,9 @@ public final class LoggedJob {
   private final RetryBudget retryBudget;
   private final InputAgreement agreement;
   private long leaseHolder;
+
+  /** Good for as long as the winners stay as they are. */
+  private @Nullable OutputDraft draft;
 
   /** Set from a failure until the retry, or until the job's work is given up. */
   private @Nullable Suspension suspension;
@@ -360,46 +363,57 @@ public final class LoggedJob {
    * commit also audits the ledger.
    */
   public @Nullable String flaw() {
-    String misnamed = keepsFiles() ? LeftFiles.flaw(spec, winners.published()) : null;
-    if (misnamed != null) {
-      return misnamed;
-    }
     ChangeOutput change = ChangeOutput.of(this, storage);
     if (change != null) {
       return change.flaw();
-    } else if (writesParquet()) {
-      return PartitionFiles.flaw(spec, winners.parts());
     }
-    return agreement.conclude(
-        IntStream.range(0, splits.files().count()).mapToObj(splits.files()::path).iterator());
+    String flaw = flawOfReports();
+    if (flaw == null && !writesParquet()) {
+      flaw =
+          agreement.conclude(
+              IntStream.range(0, splits.files().count()).mapToObj(splits.files()::path).iterator());
+    }
+    return flaw == null && publishes() ? drafted().flaw() : flaw;
   }
 
-  public List<NamedFile> outputFiles() {
-    ChangeOutput change = ChangeOutput.of(this, storage);
-    if (change != null) {
-      return change.files();
+  private @Nullable String flawOfReports() {
+    if (winners.namedFiles() > Paths.FILES_PER_PUT) {
+      return "its tasks wrote or kept over " + Paths.FILES_PER_PUT + " files";
     }
-    TextOptions reading = outputReading();
-    List<NamedFile> files = new ArrayList<>();
-    if (writesParquet()) {
-      files.addAll(PartitionFiles.of(spec, winners.parts()));
-    } else {
-      List<List<Winner>> parts = winners.files();
-      for (List<Winner> part : parts) {
-        files.add(file(partName(files.size(), parts.size(), spec.getPartSuffix()), part, reading));
-      }
-    }
-    if (keepsFiles()) {
-      files.addAll(LeftFiles.of(spec, winners.published()));
-    }
-    files.add(file("_SUCCESS", List.of(), reading));
-    return files;
+    return writesParquet() ? PartitionFiles.flaw(winners.parts()) : null;
   }
 
-  /** Readers go by the order of names, so all the numbers have one width. */
-  static String partName(int number, int parts, String suffix) {
-    int width = Math.max(5, String.valueOf(parts - 1).length());
-    return String.format(Locale.ROOT, "part-%0" + width + "d%s", number, suffix);
+  /** About how many files its output has, once every task has won. */
+  public long outputFileCount() {
+    return winners.namedFiles() + (writesParquet() ? 0 : winners.parts().size());
+  }
+
+  /** Whether the commit of this complete job would take a seat too long, without more steps. */
+  public boolean needsDrafting() {
+    if (draft != null) {
+      return !draft.isOver() && outputFileCount() - draft.added() > OutputDraft.FILES_PER_STEP;
+    }
+    return publishes()
+        && outputFileCount() > OutputDraft.FILES_PER_STEP
+        && ChangeOutput.of(this, storage) == null
+        && flawOfReports() == null;
+  }
+
+  void draftSome() {
+    if (winners.complete() && needsDrafting()) {
+      drafted().step();
+    }
+  }
+
+  private OutputDraft drafted() {
+    if (draft == null) {
+      draft = new OutputDraft(storage.newOutput(spec.getOutput()), outputFiles());
+    }
+    return draft;
+  }
+
+  Iterator<NamedFile> outputFiles() {
+    return new OutputFiles(spec, winners, agreement.traits()).all();
   }
 
   private boolean writesParquet() {
@@ -411,8 +425,15 @@ public final class LoggedJob {
     return storage.tables().erasedBy(StageIds.shown(id()));
   }
 
-  public CommitDraft draft(List<NamedFile> files, Preparation preparation) {
-    return storage.draft(spec.getOutput(), history.user(), files, preparation);
+  /** For the leader: what a job with no {@link #flaw} would publish, as its winners are now. */
+  public Function<Preparation, CommitDraft> draft() {
+    ChangeOutput change = ChangeOutput.of(this, storage);
+    if (change != null) {
+      List<NamedFile> files = change.files();
+      return preparation -> storage.draft(spec.getOutput(), history.user(), files, preparation);
+    }
+    OutputTree tree = drafted().tree();
+    return preparation -> storage.draft(spec.getOutput(), history.user(), tree, preparation);
   }
 
   /**
@@ -430,8 +451,11 @@ public final class LoggedJob {
       end(JobState.FAILED, flaw, time);
       return;
     }
-    if (publishes()) {
-      storage.publish(spec.getOutput(), history.user(), outputFiles(), preparation);
+    ChangeOutput change = ChangeOutput.of(this, storage);
+    if (publishes() && change != null) {
+      storage.publish(spec.getOutput(), history.user(), change.files(), preparation);
+    } else if (publishes()) {
+      storage.publish(spec.getOutput(), history.user(), drafted().tree(), preparation);
     } else {
       storage.freezeInput(
           StageIds.outputOf(id()), StageOutputs.blocks(winners.parts(), spec.getKey()));
@@ -461,6 +485,7 @@ public final class LoggedJob {
     leases.clear();
     storage.setInputIdle(id(), true);
     leaseHolder = 0;
+    draft = null;
     var held = Suspension.newBuilder().setExpires(storage.elapsedMillis() + keepMillis);
     guardedPaths()
         .forEach(path -> held.addGuardedBuilder().setPath(path).setVersion(storage.version(path)));
@@ -571,7 +596,9 @@ public final class LoggedJob {
     history.tasksChanged(winners);
   }
 
+  /** Follows every change of the winners. */
   private void oust(List<Winner> ousted, TaskName replaced) {
+    draft = null;
     for (Winner winner : ousted) {
       Tasks.objects(winner.getOutput()).forEach(storage::release);
       history.count(winner, splits.bytes(winner.getTask()), share(winner), -1);
@@ -588,28 +615,6 @@ public final class LoggedJob {
   /** The part of its splits' bands that a map covers. */
   private double share(Winner winner) {
     return (double) Integer.bitCount(shuffle.bandsOf(winner.getTask())) / shuffle.bands().size();
-  }
-
-  private TextOptions outputReading() {
-    TextOptions.Builder reading =
-        spec.getOutputColumnsCount() == 0
-            ? TextOptions.newBuilder()
-            : Misfits.reading(
-                spec.getOutputColumnsList(),
-                winners.parts().stream().map(Winner::getOutput).toList())
-                .toBuilder();
-    return reading.setLineBreakSigns(agreement.traits().getLineBreakSigns()).build();
-  }
-
-  private NamedFile file(String name, List<Winner> writers, TextOptions reading) {
-    var manifest =
-        JoinedFile.of(writers.stream().map(Winner::getOutput).toList()).setKey(spec.getKey());
-    if (!writers.isEmpty() && spec.getProgram().hasStage()) {
-      StageOutputs.addSchema(manifest, spec.getProgram(), writers);
-    } else if (!writers.isEmpty() && reading.getSerializedSize() > 0) {
-      manifest.setReading(reading);
-    }
-    return NamedFile.newBuilder().setPath(name).setManifest(manifest).build();
   }
 
   /** A map's input, for people. */

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.ColumnList;
@@ -23,7 +25,7 @@ final class PartitionFiles {
   private PartitionFiles() {}
 
   /** Why they can't be published, or null. */
-  static @Nullable String flaw(SubmitJob stage, Collection<Winner> parts) {
+  static @Nullable String flaw(Collection<Winner> parts) {
     for (Winner part : parts) {
       List<WrittenFile> files = part.getOutput().getWrittenList();
       if (files.stream().anyMatch(file -> file.getChunks() < 1)
@@ -32,35 +34,43 @@ final class PartitionFiles {
         return "a task's files don't account for its chunks";
       }
     }
-    return LeftFiles.flaw(stage.getOutput(), of(stage, parts), "partition's file");
+    return null;
   }
 
   /** They are numbered in the order of their rows. One with no rows is kept only if all are so. */
-  static List<NamedFile> of(SubmitJob stage, Collection<Winner> parts) {
+  static Stream<NamedFile> of(SubmitJob stage, Collection<Winner> parts) {
     StageProgram program = stage.getProgram().getStage();
     List<TypedColumn> columns = StageOutputs.storedColumns(stage.getProgram());
-    List<WrittenFile> written =
-        parts.stream().flatMap(part -> part.getOutput().getWrittenList().stream()).toList();
-    List<Chunk> chunks =
-        parts.stream().flatMap(part -> part.getOutput().getChunksList().stream()).toList();
-    boolean anyRows = written.stream().anyMatch(file -> file.getSummary().getRows() > 0);
-    ByteString schema =
-        schema(anyRows ? PartitionedOutput.inFiles(columns, program.getParquet()) : columns);
-    List<NamedFile> files = new ArrayList<>();
-    int next = 0;
-    for (WrittenFile file : written) {
-      List<Chunk> own = chunks.subList(next, next + file.getChunks());
-      next += own.size();
-      if (anyRows ? file.getSummary().getRows() > 0 : files.isEmpty()) {
-        String name = LoggedJob.partName(files.size(), written.size(), ".parquet");
-        files.add(
-            NamedFile.newBuilder()
-                .setPath(file.getFolder() + name)
-                .setManifest(manifest(file, own).setKey(stage.getKey()).setColumns(schema))
-                .build());
+    record Written(WrittenFile file, List<Chunk> chunks) {}
+    List<Written> written = new ArrayList<>();
+    for (Winner part : parts) {
+      int next = 0;
+      for (WrittenFile file : part.getOutput().getWrittenList()) {
+        written.add(
+            new Written(
+                file, part.getOutput().getChunksList().subList(next, next + file.getChunks())));
+        next += file.getChunks();
       }
     }
-    return files;
+    List<Written> withRows =
+        written.stream().filter(each -> each.file.getSummary().getRows() > 0).toList();
+    List<Written> kept = withRows.isEmpty() ? written.stream().limit(1).toList() : withRows;
+    ByteString schema =
+        schema(
+            withRows.isEmpty()
+                ? columns
+                : PartitionedOutput.inFiles(columns, program.getParquet()));
+    return IntStream.range(0, kept.size())
+        .mapToObj(
+            number -> {
+              Written each = kept.get(number);
+              String name = OutputFiles.partName(number, written.size(), ".parquet");
+              return NamedFile.newBuilder()
+                  .setPath(each.file.getFolder() + name)
+                  .setManifest(
+                      manifest(each.file, each.chunks).setKey(stage.getKey()).setColumns(schema))
+                  .build();
+            });
   }
 
   private static Manifest.Builder manifest(WrittenFile file, List<Chunk> chunks) {

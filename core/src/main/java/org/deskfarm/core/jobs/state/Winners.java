@@ -58,6 +58,7 @@ public final class Winners {
 
   private @Nullable Listener listener;
   private long weight;
+  private long namedFiles;
   private Usage usage = Usage.NONE;
 
   Winners(int splits, Shuffle shuffle, ByteString splitHashes) {
@@ -74,6 +75,15 @@ public final class Winners {
   /** About how much of a seat's memory they take. */
   long weight() {
     return weight;
+  }
+
+  /** How many files they have named themselves: kept ones, and partitions'. */
+  long namedFiles() {
+    return namedFiles;
+  }
+
+  private static int namedFiles(Winner winner) {
+    return winner.getOutput().getFilesCount() + winner.getOutput().getWrittenCount();
   }
 
   /** The room that they take. */
@@ -289,6 +299,7 @@ public final class Winners {
       ousted.addAll(voidStaleReduces());
     }
     weight += JobWeight.of(winner);
+    namedFiles += namedFiles(winner);
     usage = usage.plus(JobUsage.of(winner));
     if (listener != null) {
       listener.entered(winner);
@@ -356,6 +367,7 @@ public final class Winners {
       count(winner, -1);
     }
     weight -= JobWeight.of(winner);
+    namedFiles -= namedFiles(winner);
     usage = usage.minus(JobUsage.of(winner));
     if (listener != null) {
       listener.ousted(winner);

@@ -470,6 +470,21 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
+  public OutputTree newOutput(String path) {
+    return outputs.newTree(path);
+  }
+
+  @Override
+  public void publish(String path, String owner, OutputTree files, Preparation preparation) {
+    outputs.publish(path, owner, files, preparation);
+  }
+
+  @Override
+  public CommitDraft draft(String path, String owner, OutputTree files, Preparation preparation) {
+    return outputs.draft(path, owner, files, preparation);
+  }
+
+  @Override
   public List<Long> failedAfterCommit() {
     return holdings.failedAfterCommit;
   }

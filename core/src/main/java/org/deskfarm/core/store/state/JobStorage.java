@@ -168,6 +168,13 @@ public interface JobStorage {
   /** For the leader: what {@link #publish} would name. Changes nothing. */
   CommitDraft draft(String path, String owner, List<NamedFile> files, Preparation preparation);
 
+  /** An empty one, for a reservation that alters no table. */
+  OutputTree newOutput(String path);
+
+  void publish(String path, String owner, OutputTree files, Preparation preparation);
+
+  CommitDraft draft(String path, String owner, OutputTree files, Preparation preparation);
+
   /**
    * The jobs that a snapshot of 0.3.0 has as committed, though clients were told that they failed.
    */

@@ -125,22 +125,26 @@ final class Outputs {
     return names.clearance(new Identity(Identity.Role.USER, user));
   }
 
+  OutputTree newTree(String path) {
+    return new OutputTree(path, manifest -> manifest);
+  }
+
   CommitDraft draft(String path, String submitter, List<NamedFile> files, Preparation preparation) {
+    return alters(names.reservations.at(path).getTable())
+        ? tables.draft(path, submitter, files, preparation)
+        : draft(path, submitter, newTree(path).with(files), preparation);
+  }
+
+  /** The leader does this to the tree that it then publishes, so twice must be as once. */
+  CommitDraft draft(String path, String submitter, OutputTree files, Preparation preparation) {
     Reservation reservation = names.reservations.at(path);
-    if (alters(reservation.getTable())) {
-      return tables.draft(path, submitter, files, preparation);
-    }
     // Release 0.1.0 noted only the path.
     boolean legacy = reservation.getJob() == 0;
     String ownerOfPlace = legacy ? submitter : reservation.getOwner();
     String owner =
         reservation.getOutputOwner().isEmpty() ? ownerOfPlace : reservation.getOutputOwner();
     long date = clock.dateOf(preparation);
-    Inode folder = Inode.folder(owner, date);
-    for (NamedFile file : files) {
-      folder.attach(
-          Paths.names(file.getPath()), Inode.file(owner, date, file.getManifest()), owner, date);
-    }
+    Inode folder = files.top;
     folder.origin = legacy ? null : new Inode.Origin(reservation.getJob(), false);
     List<PrincipalSet> readers = reservation.getInputReadersList();
     folder
@@ -168,8 +172,12 @@ final class Outputs {
   void publish(String path, String submitter, List<NamedFile> files, Preparation preparation) {
     if (alters(names.reservations.at(path).getTable())) {
       tables.publish(path, submitter, files, preparation);
-      return;
+    } else {
+      publish(path, submitter, newTree(path).with(files), preparation);
     }
+  }
+
+  void publish(String path, String submitter, OutputTree files, Preparation preparation) {
     Inode folder = draft(path, submitter, files, preparation).nodeAt(path);
     String ownerOfPlace = names.endReservation(path);
     var chunks = new LongArrayList();

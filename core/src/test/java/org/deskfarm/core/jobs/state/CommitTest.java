@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs.state;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.wire.AttemptDone;
@@ -11,7 +12,6 @@ import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
-import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StorePart;
@@ -119,8 +119,8 @@ class CommitTest extends OnAJobLog {
               Winner.newBuilder().setTask(TaskName.newBuilder().addSplits(map)).build());
     }
 
-    assertThat(job.outputFiles().subList(0, maps).stream().map(NamedFile::getPath).toList())
-        .isSorted()
-        .endsWith(last);
+    List<String> names = new ArrayList<>();
+    job.outputFiles().forEachRemaining(file -> names.add(file.getPath()));
+    assertThat(names.subList(0, maps)).isSorted().endsWith(last);
   }
 }

@@ -46,7 +46,7 @@ public final class Trial {
   /** From this seed on, jobs meet {@link UnmendedFaults}. */
   static final long FIRST_UNMENDED = 60_000_000;
 
-  /** From this seed on, those jobs have {@link JobOptions}, and most offices two sites. */
+  /** From this seed on, those jobs have {@link Restrictions}, and most offices two sites. */
   static final long FIRST_VARIED = 70_000_000;
 
   /** From this seed on, all the seeds below it come again on PCs that share their cores. */

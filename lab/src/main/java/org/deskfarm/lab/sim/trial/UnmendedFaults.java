@@ -34,7 +34,7 @@ final class UnmendedFaults {
   private final boolean varied;
   private final Set<String> failed = new HashSet<>();
 
-  /** {@code varied}: the jobs have {@link JobOptions}, and PCs also nap. */
+  /** {@code varied}: the jobs have {@link Restrictions}, and PCs also nap. */
   UnmendedFaults(Office office, boolean varied) {
     this.office = office;
     this.varied = varied;
@@ -107,12 +107,12 @@ final class UnmendedFaults {
             .setMaps(1 + random.nextInt(24))
             .setReducers(random.nextInt(9));
     if (varied) {
-      JobOptions.draw(spec, random);
+      Restrictions.draw(spec, random);
     }
     Reply reply = user.await("a job was submitted", done -> user.submit(spec, done));
     office.await("it was accepted: " + reply, 0, () -> !reply.hasRefusal());
     long job = reply.getJob().getStatus().getJob();
-    JobOptions.watchLicences(office, job, spec.getAtOnce());
+    Restrictions.watchLicences(office, job, spec.getAtOnce());
     return job;
   }
 

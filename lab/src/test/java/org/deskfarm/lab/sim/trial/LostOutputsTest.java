@@ -38,7 +38,8 @@ class LostOutputsTest {
     scene.office.runFor(60_000);
     long job =
         scene.submit(
-            JobOptions.keepFiles(scene.job(Code.Kind.STEADY, 20_000, 1).setNoReduceBackups(true)));
+            Restrictions.keepFiles(
+                scene.job(Code.Kind.STEADY, 20_000, 1).setNoReduceBackups(true)));
     Pc reducer = scene.awaitAttempt(any -> any.task.hasReduce() && any.stage == Stage.COMPUTING).pc;
 
     scene.winners(job, false).stream()

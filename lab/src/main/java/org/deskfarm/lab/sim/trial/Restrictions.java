@@ -6,13 +6,13 @@ import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.SubmitJob;
 
 /** The options that take some freedom from the scheduler, and what they promise. */
-final class JobOptions {
+final class Restrictions {
   private static final long LOOK_MILLIS = 250;
 
   /** A PC that wakes may run its task for so long. */
   private static final long MOMENT_MILLIS = 10_000;
 
-  private JobOptions() {}
+  private Restrictions() {}
 
   static void draw(SubmitJob.Builder job, RandomGenerator random) {
     job.setAtOnce(List.of(0, 1, 1, 2, 4).get(random.nextInt(5)))
