@@ -1,10 +1,10 @@
 package org.deskfarm.lab.sim.trial;
 
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
