@@ -101,7 +101,7 @@ class Connection:
 
     def put_frame(self, frame: Any, path: str, *, replace: bool = False) -> None:
         """Stores a pandas or polars frame, or anything else that pyarrow takes for a table, for queries to read."""
-        table = _task.as_table(frame)
+        table = _with_spelled_periods(_task.as_table(frame, unnamed_labels=True))
         if len({name.lower() for name in table.column_names}) < table.num_columns or not table.num_columns:
             raise ProgrammingError("A table needs at least one column, and each needs a name of its own.")
         with tempfile.TemporaryDirectory(prefix="deskfarm-frame-") as folder:
@@ -157,3 +157,13 @@ class Connection:
             if not self._gateway.is_running():
                 self._start()
             return self._gateway.post(request)
+
+
+def _with_spelled_periods(table: Any) -> Any:
+    """In Parquet, the month 2024-01 of pandas would be the number 648."""
+    pa = importlib.import_module("pyarrow")
+    for place, field in enumerate(table.schema):
+        if getattr(field.type, "extension_name", "") == "pandas.period":
+            periods = field.type.to_pandas_dtype().__from_arrow__(table.column(place))
+            table = table.set_column(place, field.name, pa.array(periods.astype(str), pa.string(), periods.isna()))
+    return table

@@ -197,12 +197,15 @@ class BatchCall(Call):
         return fitted
 
 
-def as_table(frame: Any) -> Any:
-    """An index of pandas becomes columns if it has a name."""
+def as_table(frame: Any, *, unnamed_labels: bool = False) -> Any:
+    """An index of pandas becomes columns if it has a name; or, on request, if it is more than the rows' numbers."""
     pa, pandas = importlib.import_module("pyarrow"), sys.modules.get("pandas")
-    if pandas and isinstance(frame, pandas.DataFrame):
-        return pa.Table.from_pandas(frame, preserve_index=any(frame.index.names))
-    return pa.table(frame)
+    if not (pandas and isinstance(frame, pandas.DataFrame)):
+        return pa.table(frame)
+    index = frame.index
+    named = any(name is not None for name in index.names)
+    labels = unnamed_labels and index.inferred_type not in ("integer", "empty")
+    return pa.Table.from_pandas(frame, preserve_index=named or labels)
 
 
 def _changes(pa: Any, given: Any, wanted: Any) -> bool:

@@ -157,6 +157,20 @@ class Stored(unittest.TestCase):
         farm.put_frame(pa.table({"n": [1]})[:0], "/runs/frame", replace=True)
         self.assertEqual(farm.sql("FROM '/runs/frame'").to_arrow().to_pydict(), {"n": []})
 
+    def test_a_frame_keeps_its_labels(self) -> None:
+        import pandas
+        frame = pandas.DataFrame({"rate": [4.1, 4.3]})
+        for index, labels in [
+                (pandas.date_range("2024-01-01", periods=2), [(datetime(2024, 1, 1),), (datetime(2024, 1, 2),)]),
+                (pandas.period_range("2024", periods=2, freq="Q"), [("2024Q1",), ("2024Q2",)]),
+                (pandas.Index(["min", "max"]), [("min",), ("max",)]), (pandas.Index([0.5, 1.0]), [(0.5,), (1.0,)]),
+                (pandas.Index([7, 8], name=""), [(7,), (8,)]),
+                (pandas.MultiIndex.from_tuples([(2024, 1), (2024, 2)]), [(2024, 1), (2024, 2)]),
+                (pandas.Index([3, 9]), [(), ()])]:
+            with self.subTest(index):
+                farm.put_frame(frame.set_axis(index), "/runs/labels", replace=True)
+                self.assertEqual([row[1:] for row in farm.cursor().execute("FROM '/runs/labels' ORDER BY 1")], labels)
+
     def test_stored_batches_are_retried_after_a_shuffle(self) -> None:
         mended = Path("scored").absolute()
 
