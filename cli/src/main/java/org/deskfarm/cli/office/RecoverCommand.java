@@ -175,6 +175,7 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
       if (SalvageReport.showsLoss(found) || found.otherObjects() > 0 || !found.absent().isEmpty()) {
         terminal().result(SalvageReport.of(found, true, incomplete) + "\n" + SalvageReport.ADVICE);
       }
+      var _ = mendTables(salvager);
     }
   }
 
@@ -183,6 +184,15 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
     if (incomplete) {
       salvager.bringBackIncomplete();
     }
+  }
+
+  /** Whether any table lacked files. */
+  private boolean mendTables(Salvager salvager) throws IOException, InterruptedException {
+    String notice = dryRun ? "" : salvager.mendTables();
+    if (!notice.isEmpty()) {
+      terminal().result(notice);
+    }
+    return !notice.isEmpty();
   }
 
   private static void awaitPeers(Cluster cluster, int peers)
@@ -205,12 +215,17 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
       Salvager salvager = rescue.salvager(cluster.requests());
       Findings found = salvager.search();
       if (!SalvageReport.showsLoss(found) && !discardUnnamed) {
+        // An earlier run may have been cut short once it had brought back the files.
+        if (mendTables(salvager)) {
+          return;
+        }
         throw working(survey);
       }
       if (!dryRun) {
         bringBack(salvager);
       }
       terminal().result(SalvageReport.of(found, !dryRun, incomplete));
+      var _ = mendTables(salvager);
       if (discardUnnamed && !dryRun) {
         salvager.discardUnnamed();
         terminal().result("Whatever still has no name will be deleted, and can't come back.");

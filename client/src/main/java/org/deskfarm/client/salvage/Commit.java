@@ -30,6 +30,11 @@ record Commit(List<Link> links, boolean incomplete, boolean resumed) {
     return !links.stream().allMatch(Link::prepared);
   }
 
+  /** A table's last commit is likely to have been made, and its head names the earlier ones. */
+  boolean comesEarly() {
+    return isKnownToBeMade() || files().anyMatch(file -> file.getManifest().hasTable());
+  }
+
   long createdMillis() {
     return links.getFirst().files.getFirst().getCreatedMillis();
   }

@@ -36,8 +36,8 @@ import org.deskfarm.format.wire.UserGroup;
 final class FileReassembler {
 
   /**
-   * @param commits every whole file is in one of them. Those that are known to have been made come
-   *     first, and otherwise the latest
+   * @param commits every whole file is in one of them. Those that {@linkplain Commit#comesEarly
+   *     come early} are first, and otherwise the latest
    * @param incomplete the paths of what lacks a chunk or a file
    * @param nameless how many more files there are chunks of, but not the first, which has the name
    */
@@ -165,7 +165,7 @@ final class FileReassembler {
         commits.replaceAll(this::heldBackIfInAGap);
       }
       commits.sort(
-          Comparator.comparing(Commit::isKnownToBeMade)
+          Comparator.comparing(Commit::comesEarly)
               .thenComparingLong(Commit::createdMillis)
               .reversed());
       return commits;

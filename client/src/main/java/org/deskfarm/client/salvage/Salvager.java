@@ -161,6 +161,15 @@ public final class Salvager {
     bringBack(true);
   }
 
+  /**
+   * Once files have come back, gives each table those that it lacks and that are elsewhere. Returns
+   * what the administrator should know of that, which may be nothing.
+   */
+  public String mendTables() throws Unreachable, InterruptedException {
+    return ask(StoreRequest.newBuilder().setSalvage(Salvage.newBuilder().setMendTables(true)))
+        .getNotice();
+  }
+
   /** Gives up all that is still unnamed, on absent peers too, but no file that was found whole. */
   public void discardUnnamed() throws Unreachable, InterruptedException {
     bringBack();

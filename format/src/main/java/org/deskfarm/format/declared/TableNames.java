@@ -100,7 +100,7 @@ public final class TableNames {
   public static String whyOrphaned(String part) {
     return part
         + " is from a table that lacks some of its files, so it may hold rows that were deleted;"
-        + " `deskfarm get` gives its bytes";
+        + " `deskfarm fsck` says what it lacks, and `deskfarm get` gives its bytes";
   }
 
   /** For the user, of a view that is not named in a statement. */

@@ -21,6 +21,7 @@ import org.deskfarm.core.store.state.Put;
 import org.deskfarm.core.store.state.Salvages;
 import org.deskfarm.core.store.state.SnapshotCopies;
 import org.deskfarm.core.store.state.Spellings;
+import org.deskfarm.core.store.state.TableMending;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.CommitPut;
@@ -98,7 +99,12 @@ final class Decisions {
         }
         case COMMIT_PUT -> checkCommit(asked.getCommitPut(), user);
         case SALVAGE ->
-            memory.check("bringing these files back", Salvages.weigh(asked.getSalvage()));
+            memory.check(
+                "bringing these files back",
+                Salvages.weigh(asked.getSalvage())
+                    + (asked.getSalvage().getMendTables()
+                        ? new TableMending(catalogue).weigh()
+                        : 0));
         case KEEP_SCHEMAS ->
             memory.check(
                 "these schemas", Footprint.ofMessage(asked.getKeepSchemas().getSerializedSize()));
@@ -286,7 +292,9 @@ final class Decisions {
   private void resolve(Remove.Builder remove, Identity user) {
     remove.clearMatches();
     String typed = Paths.tidyPattern(remove.getPath());
-    if (catalogue.names.find(typed) != null || meansItself(typed)) {
+    if (catalogue.names.find(typed) != null
+        || meansItself(typed)
+        || catalogue.names.tableAbove(typed) != null) {
       return;
     }
     catalogue

@@ -13,9 +13,11 @@ import org.deskfarm.core.store.placement.Balance;
 import org.deskfarm.core.store.placement.Locator;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
+import org.deskfarm.core.store.state.BrokenTables;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.FilePages;
+import org.deskfarm.core.store.state.Inode;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.core.store.state.PagedAnswers;
@@ -52,12 +54,14 @@ final class FileChecker {
   /** Each page has the totals so far. */
   PagedAnswers.Answer check(Fsck request, Identity user) {
     Selection selection = catalogue.names.selection(user);
-    FileList files =
-        request.getAsInput()
-            ? selection.input(List.of(request.getPath())).files()
-            : TreeWalk.all(selection.readableParts(request.getPath()));
-    var check = new Check(files, Set.copyOf(request.getAvoidList()));
-    if (!request.getAsInput() && Paths.names(request.getPath()).isEmpty()) {
+    Set<String> silent = Set.copyOf(request.getAvoidList());
+    if (request.getAsInput()) {
+      return new Check(selection.input(List.of(request.getPath())).files(), silent);
+    }
+    Map<String, Inode> readable = selection.readableParts(request.getPath());
+    var check = new Check(TreeWalk.all(readable), silent);
+    check.noteTables(new BrokenTables(readable, catalogue.names));
+    if (Paths.names(request.getPath()).isEmpty()) {
       check.noteUnnamed(UnnamedObjects.count(catalogue, members));
       for (String name : catalogue.names.snapshots.hidden(user)) {
         check.lesserProblems.add(name + " hides the snapshot of that name; move it to another");
@@ -83,6 +87,12 @@ final class FileChecker {
     Check(FileList files, Set<String> silent) {
       super(files);
       this.silent = silent;
+    }
+
+    void noteTables(BrokenTables broken) {
+      report.setUnreachable(broken.missingFiles());
+      broken.problems().limit(PROBLEMS_SHOWN / 2).forEach(report::addProblems);
+      broken.headless().limit(PROBLEMS_SHOWN / 2).forEach(lesserProblems::add);
     }
 
     void noteUnnamed(long objects) {
@@ -155,7 +165,10 @@ final class FileChecker {
           where(path, chunk)
               + " can't be read: "
               + (table.damaged(id) ? "a copy was damaged, and " : "")
-              + (away.isEmpty() ? noCopyLeft : "it waits for one of the peers " + away));
+              + (away.isEmpty() ? noCopyLeft : "it waits for one of the peers " + away)
+              + (away.isEmpty() && catalogue.names.tableAbove(path) != null
+                  ? ". " + BrokenTables.WAY_OUT
+                  : ""));
     }
   }
 

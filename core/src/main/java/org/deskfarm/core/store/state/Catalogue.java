@@ -213,7 +213,12 @@ public final class Catalogue implements JobStorage {
       case ABORT_PUT -> puts.abort(record.getAbortPut().getLease(), user);
       case DROP_CODE -> code.dropIfIdle(record.getDropCode());
       case MOVE -> changes.move(record.getMove(), user);
-      case REMOVE -> tell(reply, changes.remove(record.getRemove(), user));
+      case REMOVE ->
+          tell(
+              reply,
+              LostMember.isMeant(record.getRemove(), names)
+                  ? new LostMember(this, record.getRemove(), user).giveUp()
+                  : changes.remove(record.getRemove(), user));
       case RESTORE -> changes.restore(record.getRestore(), user);
       case KEEP_SCHEMAS -> {
         names.keep(record.getKeepSchemas(), user);
@@ -226,7 +231,7 @@ public final class Catalogue implements JobStorage {
       case BEGIN_SWEEP -> sweeps.begin(record.getBeginSweep());
       case NOTE_BACKUP -> sweeps.apply(record.getNoteBackup(), clock.date);
       case RESTORE_STEP -> restoration.apply(record.getRestoreStep(), user);
-      case SALVAGE -> new Salvages(this).apply(record.getSalvage(), user);
+      case SALVAGE -> tell(reply, new Salvages(this).apply(record.getSalvage(), user));
       case DISCARD_UNNAMED -> {
         leases.discardUnknown();
         trash.release();

@@ -89,6 +89,10 @@ public final class Days {
             (last, node) -> {
               String name = prefix + last;
               int day = all ? ALL : of(top + name);
+              if (TableFolder.is(node)) {
+                // A sync neither lists nor changes what a table has.
+                return;
+              }
               if (node.isFolder() && (day == UNDATED || differences.containsKey(day))) {
                 subtract(top, name + "/", node);
               } else if (!node.isFolder() && !node.isKeptState() && !unlisted.contains(node)) {

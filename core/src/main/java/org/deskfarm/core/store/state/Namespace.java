@@ -395,12 +395,21 @@ public final class Namespace {
 
   /** For a user who may see the path. */
   void requireOutsideTables(String path) {
+    String table = tableAbove(path);
+    if (table != null) {
+      throw TableFolder.unnameable(table);
+    }
+  }
+
+  /** Null unless a tidy path lies inside a declared table. */
+  public @Nullable String tableAbove(String path) {
     for (String above = path; !above.equals(Paths.ROOT); ) {
       above = Paths.parent(above);
       if (TableFolder.is(find(above))) {
-        throw TableFolder.unnameable(above);
+        return above;
       }
     }
+    return null;
   }
 
   /** Only a statement takes the place of a table, or adds to it. */

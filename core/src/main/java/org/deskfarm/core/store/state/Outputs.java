@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.Map;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
@@ -260,11 +261,22 @@ final class Outputs {
     return node.children().entrySet().stream()
         .filter(
             child ->
-                (child.getValue().isFolder() && !child.getKey().equals(Paths.KEPT_FILES))
+                !(child.getKey().equals(Paths.KEPT_FILES) || isFileOrPartition(child))
                     || !child.getValue().files().map(Inode::packed).allMatch(this::writtenByJob))
         .map(child -> Paths.join(path, child.getKey()))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Another job's output, or a table, is no part of this one, whatever it is called. */
+  private static boolean isFileOrPartition(Map.Entry<String, Inode> named) {
+    Inode node = named.getValue();
+    return !node.isFolder()
+        || (named.getKey().contains("=")
+            && node.origin == null
+            && !node.children().containsKey(MARKER)
+            && !TableFolder.is(node)
+            && node.children().entrySet().stream().allMatch(Outputs::isFileOrPartition));
   }
 
   boolean writtenByJob(PackedManifest file) {

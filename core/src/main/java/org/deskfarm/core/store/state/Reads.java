@@ -65,6 +65,9 @@ public final class Reads {
       var matches =
           request.getKeptStates() ? selection.readableParts(each) : selection.matches(each);
       selection.tableLogs().stream().limit(1).forEach(opened::addTableLogs);
+      if (request.getColumns()) {
+        matches.forEach(TableFolder::requireSomePart);
+      }
       matches.forEach(walk::add);
       opened.setVersion(opened.getVersion() + selection.openedVersion());
       String base = matches.isEmpty() ? Paths.ROOT : Selection.base(each, matches.firstKey());

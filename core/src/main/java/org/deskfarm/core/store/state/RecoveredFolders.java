@@ -3,10 +3,13 @@ package org.deskfarm.core.store.state;
 import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -14,7 +17,6 @@ import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.SalvagedFiles;
 import org.deskfarm.format.wire.Sharing;
-import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TaggedFile;
 import org.deskfarm.format.wire.TaggedFolder;
 
@@ -37,6 +39,7 @@ public final class RecoveredFolders {
   private final Catalogue catalogue;
   private final Namespace names;
   private final Identity admin;
+  private final Map<Inode, Set<String>> membersByHead = new HashMap<>();
 
   RecoveredFolders(Catalogue catalogue, Identity admin) {
     this.catalogue = catalogue;
@@ -187,23 +190,44 @@ public final class RecoveredFolders {
     Inode there = names.find(path);
     if (there == null) {
       additions.put(path, found);
-      return isFree(path, found) || belongsInTable(path, found);
+      return isFree(path, found);
     } else if (isEmptyFile(found)) {
       // Two tags may both have carried it.
       return isEmptyFile(there);
+    } else if (!isSameFolder(there, found)) {
+      return false;
     }
-    return isSameFolder(there, found)
+    TableFolder table = TableFolder.of(there);
+    if (table != null) {
+      return joins(path, table, found, additions);
+    }
+    // A head would hide whatever else is in its folder.
+    return (!TableFolder.is(found) || there.files().allMatch(TableFolder::isOfATable))
         && found.children().entrySet().stream()
             .allMatch(
                 child -> merges(Paths.join(path, child.getKey()), child.getValue(), additions));
   }
 
-  /** A table's files are of many commits, and its newest head comes back first. */
-  private boolean belongsInTable(String path, Inode found) {
-    return TableFolder.is(names.find(Paths.parent(path)))
-        && found
-            .files()
-            .allMatch(file -> file.packed().inTable() != TableFile.KindCase.KIND_NOT_SET);
+  /**
+   * A commit joins a table only if that version was built on it, as its head shows by listing one
+   * of the commit's files. Any other is a later version, or another history's.
+   */
+  private boolean joins(String path, TableFolder table, Inode found, Map<String, Inode> additions) {
+    Set<String> members =
+        membersByHead.computeIfAbsent(
+            table.node().child(table.headName()), _ -> new HashSet<>(table.members()));
+    for (var child : found.children().entrySet()) {
+      Inode there = table.node().find(child.getKey());
+      if (there == null) {
+        additions.put(Paths.join(path, child.getKey()), child.getValue());
+      } else if (!isEmptyFile(there) || !isEmptyFile(child.getValue())) {
+        return false;
+      }
+    }
+    TableFolder own = TableFolder.of(found);
+    return found.files().allMatch(TableFolder::isOfATable)
+        && found.children().keySet().stream().anyMatch(members::contains)
+        && (own == null || own.headName().compareTo(table.headName()) <= 0);
   }
 
   private static boolean isEmptyFile(Inode node) {

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * enter as they arrive, each with one hold, and its last step gives all the names at once.
  */
 public final class Restoration {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   /** The files of one put or output. */
   private record Origin(long birth, long createdMillis) {}

@@ -57,7 +57,8 @@ public final class Salvages {
     return bytes;
   }
 
-  void apply(Salvage salvage, Identity admin) {
+  /** Returns a notice, which may be empty. */
+  String apply(Salvage salvage, Identity admin) {
     var folders = new RecoveredFolders(catalogue, admin);
     for (SalvagedFiles found : salvage.getFoundList()) {
       if ((found.getResumes() != 0 || found.getNext() != 0) && salvage.getFoundCount() > 1) {
@@ -88,6 +89,7 @@ public final class Salvages {
     catalogue.holdings.protect(outputs, ObjectPurpose.OUTPUT);
     salvage.getFoundList().forEach(folders::name);
     salvage.getGroupsList().forEach(catalogue.names.groups::bringBack);
+    return salvage.getMendTables() ? new TableMending(catalogue).apply() : "";
   }
 
   private static Stream<TaggedFile> filesOf(Salvage salvage) {

@@ -76,6 +76,7 @@ public final class Selection {
   public Input input(List<String> typed) {
     var named = new TreeMap<String, Inode>();
     typed.forEach(each -> named.putAll(matches(each)));
+    named.forEach(TableFolder::requireSomePart);
     FileList files = TreeWalk.files(named, this::taken);
     TableFolder.requireRows(files);
     leftOut.removeAll(named.keySet());

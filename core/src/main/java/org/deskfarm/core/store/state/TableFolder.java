@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.declared.TableNames;
+import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.PartRun;
 import org.deskfarm.format.wire.PartVectors;
 import org.deskfarm.format.wire.SideFolder;
@@ -42,6 +43,10 @@ record TableFolder(Inode node, String headName) {
 
   static boolean is(@Nullable Inode folder) {
     return of(folder) != null;
+  }
+
+  static boolean isOfATable(Inode file) {
+    return file.packed().inTable() != TableFile.KindCase.KIND_NOT_SET;
   }
 
   /** Visits the tables at or under a path, and the folders that are outside them. */
@@ -98,6 +103,25 @@ record TableFolder(Inode node, String headName) {
     }
   }
 
+  /** Refuses a table that lacks all its parts, which would otherwise pass for one with no rows. */
+  static void requireSomePart(String named, Inode node) {
+    walk(
+        named,
+        node,
+        (path, table) -> {
+          Inode last = table.node.children().lastEntry().getValue();
+          if ((last.isFolder() || last.packed().inTable() != TableFile.KindCase.PART)
+              && table.whole() == null
+              && Paths.names(path.substring(named.length())).stream()
+                  .allMatch(InputNames::isInput)) {
+            throw new Refused(
+                INVALID,
+                path + " is a table that lacks some of its files; `deskfarm fsck` says which");
+          }
+        },
+        (_, _) -> {});
+  }
+
   TableHead head() {
     return node.child(headName).packed().head().getTable().getHead();
   }
@@ -136,6 +160,18 @@ record TableFolder(Inode node, String headName) {
             .allMatch(each -> node.child(each.getKey()).children().size() == each.getValue())
         ? found
         : null;
+  }
+
+  /** The members that aren't there, or are folders that lack a file. */
+  List<String> missing() {
+    SortedMap<String, Integer> sizes = sideFolders(head());
+    return members().stream()
+        .filter(
+            name -> {
+              Inode member = node.find(name);
+              return member == null || member.children().size() != sizes.getOrDefault(name, 0);
+            })
+        .toList();
   }
 
   /** How many files each has, by its name. */

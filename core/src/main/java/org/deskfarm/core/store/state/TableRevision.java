@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** The files that a change gives to a table: what its tasks wrote, and a head that names all. */
 final class TableRevision {
   private static final int FORMAT = 1;
-  private static final long JOBS_TOLD_APART = 1_000_000;
+  private static final long JOBS_TOLD_APART = 1_000_000_000;
 
   private final TableChange change;
   private final TableHead.Builder head;
@@ -41,7 +41,10 @@ final class TableRevision {
             .setFormat(FORMAT)
             .setDefinition(change.getDefinition())
             .setCommit(
-                (base.getCommit() / JOBS_TOLD_APART + 1) * JOBS_TOLD_APART + job % JOBS_TOLD_APART)
+                (base.getCommit() / JOBS_TOLD_APART + 1) * JOBS_TOLD_APART
+                    + Math.floorMod(
+                        ObjectIds.hash(ObjectIds.hash(job) + change.getSubmittedMillis()),
+                        JOBS_TOLD_APART))
             .clearParts();
     if (change.hasCompactedTo()) {
       head.setCompactedTo(change.getCompactedTo());
