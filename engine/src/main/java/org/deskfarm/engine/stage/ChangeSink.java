@@ -9,12 +9,14 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.output.PartWriter;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.declared.ChangeColumns;
 import org.deskfarm.format.declared.DeadLines;
 import org.deskfarm.format.schema.ChunkRuns;
+import org.deskfarm.format.text.ReadBack;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.FileSummary;
 import org.deskfarm.format.wire.SqlColumn;
@@ -40,6 +42,7 @@ final class ChangeSink implements BlockSink {
   private final RowBlock born;
   private final TaskOutput.Builder output = TaskOutput.newBuilder();
   private final StringBuilder erasedKeys = new StringBuilder();
+  private final CRC32C erasedKeysChecksum = new CRC32C();
   private @Nullable RangedPart part;
   private VectorChunk vectors = new VectorChunk();
 
@@ -93,12 +96,15 @@ final class ChangeSink implements BlockSink {
       case REFUSED ->
           throw new TaskException(
               TaskFailure.Blame.INPUT, "The statement would give a row a key that was erased.");
-      case ERASED_KEY ->
-          erasedKeys
-              .append(columns.get(places.hash()).low[row])
-              .append(',')
-              .append(columns.get(places.source()).text(row))
-              .append('\n');
+      case ERASED_KEY -> {
+        String key =
+            columns.get(places.hash()).low[row]
+                + ","
+                + columns.get(places.source()).text(row)
+                + "\n";
+        erasedKeysChecksum.update(key.getBytes(US_ASCII));
+        erasedKeys.append(key);
+      }
     }
     return fate == ChangeColumns.Fate.REPLACES || fate == ChangeColumns.Fate.INSERTED;
   }
@@ -139,8 +145,9 @@ final class ChangeSink implements BlockSink {
                 earlier.isEmpty()
                     ? LongStream.empty()
                     : new DeadLines(Base64.getDecoder().decode(earlier)).stream())
-            .sorted()
             .toArray();
+    long digest = DeadLines.digest(Arrays.stream(lines).map(ObjectIds::hash).sum());
+    Arrays.sort(lines);
     if (IntStream.range(1, lines.length).anyMatch(at -> lines[at] == lines[at - 1])) {
       throw new TaskException(
           TaskFailure.Blame.INPUT,
@@ -151,7 +158,7 @@ final class ChangeSink implements BlockSink {
         .setChangedRows(output.getChangedRows() + lists.low[row])
         .setKilledRows(output.getKilledRows() + lists.low[row]);
     if (!retired.get(number)) {
-      vectors.add(number, lines);
+      vectors.add(number, lines, digest);
     }
     if (vectors.isFull()) {
       // Objects are numbered in turn.
@@ -182,8 +189,12 @@ final class ChangeSink implements BlockSink {
   private void endErasedKeys() throws IOException {
     if (!erasedKeys.isEmpty()) {
       var file = new PartWriter(forNextFile());
-      file.write(erasedKeys.toString().getBytes(US_ASCII));
+      byte[] keys = erasedKeys.toString().getBytes(US_ASCII);
+      file.write(keys);
       List<Chunk> chunks = file.finish();
+      if (ReadBack.checksum(keys, 0, keys.length) != (int) erasedKeysChecksum.getValue()) {
+        throw TaskException.rowsChanged("the table's erased keys");
+      }
       output
           .addAllChunks(chunks)
           .addWrittenBuilder()

@@ -2,7 +2,6 @@ package org.deskfarm.engine.stage;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
@@ -10,7 +9,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
-import org.deskfarm.format.ObjectIds;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.declared.DeadLines;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.ObjectWriter;
@@ -31,22 +31,18 @@ final class VectorChunk {
   /** The catalogue lists them, and a reader's first look at an object takes in its index. */
   private static final int MOST_VECTORS = 2_000;
 
-  private static final int MOST_BYTES = 4_000_000;
+  private static final int MOST_BYTES = 3_000_000;
 
   private final PartVectors.Builder listed = PartVectors.newBuilder();
   private final List<byte[]> vectors = new ArrayList<>();
-  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private int bytes;
 
-  /** Takes lines in rising order. */
-  void add(int part, long[] lines) {
+  /** Takes lines in rising order, and the digest that they had where they came from. */
+  void add(int part, long[] lines, long digest) {
     byte[] vector = DeadLines.pack(lines);
     vectors.add(vector);
-    listed
-        .addParts(part)
-        .addDead(lines.length)
-        .addDigests(Arrays.stream(lines).map(ObjectIds::hash).sum() | 1);
-    body.writeBytes(
-        (part + "," + Base64.getEncoder().encodeToString(vector) + "\n").getBytes(US_ASCII));
+    bytes += vector.length;
+    listed.addParts(part).addDead(lines.length).addDigests(digest);
   }
 
   boolean isEmpty() {
@@ -54,12 +50,12 @@ final class VectorChunk {
   }
 
   boolean isFull() {
-    return vectors.size() == MOST_VECTORS || body.size() >= MOST_BYTES;
+    return vectors.size() == MOST_VECTORS || bytes >= MOST_BYTES;
   }
 
   /** Adds it to a task's output, as the object with this id. */
   void seal(Workload workload, long id, TaskOutput.Builder output) throws IOException {
-    byte[] rows = body.toByteArray();
+    byte[] rows = rows();
     int checksum = ReadBack.checksum(rows, 0, rows.length);
     byte[] key = workload.getTask().getKey().toByteArray();
     try (var file =
@@ -87,6 +83,7 @@ final class VectorChunk {
             DeadLines.FIRST_SECTION + place,
             ByteSource.of(file));
       }
+      requireIntact(rows);
       output
           .addChunksBuilder()
           .setObject(object)
@@ -99,5 +96,28 @@ final class VectorChunk {
         .setChunks(1)
         .setSummary(FileSummary.newBuilder().setRows(vectors.size()))
         .setTable(TableFile.newBuilder().setVectors(listed));
+  }
+
+  private byte[] rows() {
+    var rows = new StringBuilder();
+    for (int place = 0; place < vectors.size(); place++) {
+      rows.append(listed.getParts(place))
+          .append(',')
+          .append(Base64.getEncoder().encodeToString(vectors.get(place)))
+          .append('\n');
+    }
+    return rows.toString().getBytes(US_ASCII);
+  }
+
+  /** Once they are sealed. A vector that contradicted its digest could never be read. */
+  private void requireIntact(byte[] rows) {
+    try {
+      for (int place = 0; place < vectors.size(); place++) {
+        var _ = new DeadLines(vectors.get(place), listed.getDigests(place));
+      }
+      MalformedException.unless(Arrays.equals(rows, rows()), "its rows are not its vectors");
+    } catch (MalformedException _) {
+      throw TaskException.rowsChanged("the table's vectors");
+    }
   }
 }

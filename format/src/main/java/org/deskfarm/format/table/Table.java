@@ -64,6 +64,11 @@ public final class Table {
   private int[] fillers = {};
   private int moves;
 
+  /** Of the holes and their fillers, each taken as it was worked out. */
+  private long movesChecksum;
+
+  private int holeCount;
+
   private int textLength;
 
   /** What the columns that are still to be decoded may hold between them. */
@@ -175,6 +180,8 @@ public final class Table {
         "a table has impossible counts of columns, rows or bytes");
     shownRows = rows;
     moves = 0;
+    holeCount = 0;
+    movesChecksum = 0;
     hasLineOffsets = false;
     failure = null;
   }
@@ -206,8 +213,10 @@ public final class Table {
     for (long line = dead.firstFrom(firstLine); line < end; line = dead.firstFrom(line + 1)) {
       row = lines == rows ? (int) (line - firstLine) : rowOn(line - firstLine, row);
       holes = count < holes.length ? holes : Arrays.copyOf(holes, 2 * count + 1);
+      movesChecksum += (long) row * (2 * count + 1);
       holes[count++] = row;
     }
+    holeCount = count;
     shownRows = rows - count;
     fillers = fillers.length < count ? new int[holes.length] : fillers;
     int filler = rows - 1;
@@ -215,6 +224,7 @@ public final class Table {
       for (; holes[last] == filler; last--) {
         filler--;
       }
+      movesChecksum += (long) filler * (2 * moves + 1);
       fillers[moves] = filler--;
     }
     if (hasLineOffsets) {
@@ -328,7 +338,15 @@ public final class Table {
         intact &= parts.isIntact(FIRST_COLUMN + column) && columns.get(column).isIntact();
       }
     }
-    return intact;
+    return intact && weigh(holes, holeCount) + weigh(fillers, moves) == movesChecksum;
+  }
+
+  private static long weigh(int[] rows, int count) {
+    long sum = 0;
+    for (int at = 0; at < count; at++) {
+      sum += (long) rows[at] * (2 * at + 1);
+    }
+    return sum;
   }
 
   private TableColumn slot(int column) {

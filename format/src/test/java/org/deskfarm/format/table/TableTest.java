@@ -88,6 +88,19 @@ class TableTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"holes", "fillers"})
+  void aFlippedBitInTheRowsThatAreLeftOutIsNoticed(String field) throws Exception {
+    int taken = roundTrip(rows(i -> i + ",a"));
+    table.load(writer.size(), taken);
+    table.leaveOut(new DeadLines(DeadLines.pack(new long[] {3, 20})), 0);
+    assertThat(table.isIntact()).isTrue();
+    var rows = Table.class.getDeclaredField(field);
+    rows.setAccessible(true);
+    ((int[]) rows.get(table))[1] ^= 1;
+    assertThat(table.isIntact()).isFalse();
+  }
+
   private static long @Nullable [] numbers(TableColumn column) {
     Figures figures = column.figures();
     return figures == null ? null : figures.values();

@@ -7,10 +7,12 @@ import java.util.List;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
+import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.values.Dates;
 import org.deskfarm.engine.input.values.Numbers;
 import org.deskfarm.engine.input.values.Padding;
 import org.deskfarm.engine.input.values.TypedValue;
+import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.declared.DeadLines;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.schema.FolderValue;
@@ -113,7 +115,11 @@ public final class RowReader extends RecordReader implements RowInput {
       }
       checks.skipTable();
       if (dead != null) {
-        tableRows.table.leaveOut(dead, window.nextLine);
+        try {
+          tableRows.table.leaveOut(dead, window.nextLine);
+        } catch (MalformedException _) {
+          throw TaskException.rowsChanged(file());
+        }
       }
       tableRows.start(window.nextLine);
       window.nextLine += tableRows.table.lines();
@@ -153,8 +159,16 @@ public final class RowReader extends RecordReader implements RowInput {
     }
   }
 
+  private boolean isDead() {
+    try {
+      return dead != null && dead.firstFrom(window.line) == window.line;
+    } catch (MalformedException _) {
+      throw TaskException.rowsChanged(file());
+    }
+  }
+
   private boolean isData() {
-    if (!checks.isData() || (dead != null && dead.firstFrom(window.line) == window.line)) {
+    if (!checks.isData() || isDead()) {
       return false;
     } else if (splitter.fields() != regularFields) {
       checkWidth();

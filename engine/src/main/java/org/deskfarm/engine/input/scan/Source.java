@@ -11,9 +11,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.bytes.FileBytes;
 import org.deskfarm.engine.input.bytes.StoredBytes;
 import org.deskfarm.engine.input.parquet.ParquetLayout;
+import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.declared.DeadLines;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.schema.Judgements;
@@ -196,7 +198,11 @@ public final class Source {
     var source = new Source(file.getPath(), 0, bytes.size(), reading, opener, () -> parquet(bytes));
     source.part = manifest.getTable().hasPart() ? manifest.getTable().getPart() : null;
     if (manifest.hasDeadRows()) {
-      source.vector = () -> new DeadLines(manifest.getDeadRows().getFetched().toByteArray());
+      source.vector =
+          () ->
+              new DeadLines(
+                  manifest.getDeadRows().getFetched().toByteArray(),
+                  manifest.getDeadRows().getDigest());
     }
     return source.judgedAs(
         manifest.getSummary().hasVerdict() ? manifest.getSummary().getVerdict() : null);
@@ -256,7 +262,11 @@ public final class Source {
 
   /** Null unless it is a part that has dead rows. */
   @Nullable DeadLines deadLines() throws IOException {
-    return vector.open();
+    try {
+      return vector.open();
+    } catch (MalformedException _) {
+      throw TaskException.rowsChanged(path);
+    }
   }
 
   /** Gives a part's hidden column a name, and may give its dead rows too. */

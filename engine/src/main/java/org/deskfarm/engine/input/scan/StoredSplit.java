@@ -101,7 +101,9 @@ final class StoredSplit {
     }
     Chunk vector = split.getDeadRows().getVector();
     try (var files = new ExtentFiles()) {
-      return new DeadLines(section(files, vector, vector.getOnlySection()).readAll());
+      return new DeadLines(
+          section(files, vector, vector.getOnlySection()).readAll(),
+          split.getDeadRows().getDigest());
     } catch (DamagedObjectException e) {
       throw damaged(e);
     }
