@@ -160,10 +160,11 @@ class Connection:
 
 
 def _with_spelled_periods(table: Any) -> Any:
-    """In Parquet, the month 2024-01 of pandas would be the number 648."""
+    """To Parquet, the month 2024-01 of pandas is the number 648, so queries would refuse its column."""
     pa = importlib.import_module("pyarrow")
     for place, field in enumerate(table.schema):
-        if getattr(field.type, "extension_name", "") == "pandas.period":
+        if _task.is_period(field.type):
             periods = field.type.to_pandas_dtype().__from_arrow__(table.column(place))
-            table = table.set_column(place, field.name, pa.array(periods.astype(str), pa.string(), periods.isna()))
+            texts = pa.array([None if gap else str(each) for each, gap in zip(periods, periods.isna())], pa.string())
+            table = table.set_column(place, field.name, texts).replace_schema_metadata()
     return table

@@ -208,6 +208,10 @@ def as_table(frame: Any, *, unnamed_labels: bool = False) -> Any:
     return pa.Table.from_pandas(frame, preserve_index=named or labels)
 
 
+def is_period(arrow_type: Any) -> bool:
+    return bool(getattr(arrow_type, "extension_name", "") == "pandas.period")
+
+
 def _changes(pa: Any, given: Any, wanted: Any) -> bool:
     """Whether a cast that Arrow allows would do more than round a float."""
     kinds = pa.types
@@ -221,6 +225,9 @@ def _changes(pa: Any, given: Any, wanted: Any) -> bool:
                    for field, part in zip(given.type, given.flatten()))
     if given.type.num_fields:
         return _changes(pa, elements(given), wanted.field(0).type)
+    # These would become counts of some unit, or the digits of those.
+    if is_period(given.type) or (kinds.is_duration(given.type) and not kinds.is_temporal(wanted)):
+        return True
     is_number = kinds.is_integer(given.type) or kinds.is_floating(given.type)
     # Arrow would choose a unit and an epoch, or drop the date.
     if ((is_number and kinds.is_temporal(wanted)) or (kinds.is_temporal(given.type) and kinds.is_integer(wanted))

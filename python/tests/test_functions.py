@@ -265,6 +265,13 @@ class MapBatches(unittest.TestCase):
             with self.subTest(kind), self.assertRaisesRegex(deskfarm.DatabaseError, "can't hold"):
                 farm.sql("SELECT 1").map_batches(lambda _: {"x": [value]}, f"x {kind}").to_arrow()
 
+    def test_no_period_or_duration_becomes_a_count(self) -> None:
+        import pandas
+        year = pandas.Period("2024", "Y")
+        for value, kind in [(year, "INT"), (year, "VARCHAR"), (timedelta(1), "VARCHAR")]:
+            with self.subTest(kind), self.assertRaisesRegex(deskfarm.DatabaseError, "can't hold"):
+                farm.sql("SELECT 1").map_batches(lambda _: pandas.DataFrame({"x": [value]}), f"x {kind}").to_arrow()
+
     def test_each_row_is_seen_once_with_the_values_of_the_call(self) -> None:
         farm.sql("SELECT range AS n, range % 7 AS kind FROM range(300000)").store("/numbers")
         totals = []
