@@ -46,6 +46,13 @@ class RestoreStepsTest {
     assertThatThrownBy(() -> begin(3, 5)).hasMessageContaining("empty cluster");
   }
 
+  /** Release 0.5.0 accepts versions up to 2, and would count a table's deleted rows. */
+  @Test
+  void aBackupIsOfAVersionThatReleasesWithoutTablesRefuse() {
+    assertThat(office.catalogue.restoration.backUp().next().getBackup().getHead().getVersion())
+        .isGreaterThan(2);
+  }
+
   @Test
   void nothingGetsANameWhileAChunkLacksItsThirdCopy() {
     var old = new FakeOffice(4, 2);
