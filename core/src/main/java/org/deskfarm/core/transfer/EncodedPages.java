@@ -12,7 +12,19 @@ import org.deskfarm.format.wire.ReadList;
 
 /** The encoded pages of a list of runs, as the leader, a keeper and a reader all handle them. */
 public final class EncodedPages {
+  /** No more pages go into a message once it has so much. */
+  public static final int MESSAGE_BYTES = 256_000;
+
   private EncodedPages() {}
+
+  /** As many of the first pages as one message takes. */
+  public static List<ByteString> firstFew(List<ByteString> pages) {
+    int count = 0;
+    for (long bytes = 0; count < pages.size() && bytes < MESSAGE_BYTES; count++) {
+      bytes += pages.get(count).size();
+    }
+    return pages.subList(0, count);
+  }
 
   /**
    * Of a list that had the hash {@code before}, and then got this page. It is from SHA-256, since a
@@ -31,7 +43,7 @@ public final class EncodedPages {
     if (0 <= request.getFrom()
         && request.getFrom() < request.getTo()
         && request.getTo() <= pages.size()) {
-      answer.addAllPages(pages.subList(request.getFrom(), request.getTo()));
+      answer.addAllPages(firstFew(pages.subList(request.getFrom(), request.getTo())));
     }
     return answer.build();
   }

@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.HolderNews;
 import org.deskfarm.format.wire.ListPage;
 import org.deskfarm.format.wire.ListPages;
 import org.deskfarm.format.wire.ListedShelf;
@@ -72,7 +73,7 @@ public final class FetchPlanner {
     private long advancedAt;
     private boolean overtaken;
 
-    /** The leader no longer lists its holder for some of its runs. */
+    /** The leader says that its holder has gone, or no longer lists that for some of its runs. */
     private boolean outdated;
 
     private Read(Holder from, int turn, long now) {
@@ -86,6 +87,9 @@ public final class FetchPlanner {
   private static final class Holder {
     final Set<Run> queue = new LinkedHashSet<>();
     Contact contact;
+
+    /** Null until the leader has said anything of it but in a list. */
+    HolderNews.@Nullable State state;
 
     boolean known;
     long failedAt = Long.MIN_VALUE / 2;
@@ -170,6 +174,20 @@ public final class FetchPlanner {
     if (lists.heard(news)) {
       runs.values().forEach(this::settle);
       runs.clear();
+      holdersByName.values().forEach(holder -> holder.state = null);
+    }
+    news.getHoldersList().forEach(this::heard);
+  }
+
+  private void heard(HolderNews news) {
+    Holder holder = holder(news.getContact());
+    holder.contact = news.getContact();
+    holder.state = news.getState();
+    if (holder.state != HolderNews.State.ANSWERS && !isSelf(holder)) {
+      List.copyOf(holder.queue).forEach(this::reassign);
+      if (holder.read != null) {
+        holder.read.outdated = true;
+      }
     }
   }
 
@@ -404,7 +422,7 @@ public final class FetchPlanner {
   /** It may have a new address. */
   private Holder holder(Contact contact) {
     Holder holder = holdersByName.computeIfAbsent(contact.getName(), _ -> new Holder(contact));
-    holder.contact = contact;
+    holder.contact = holder.state == null ? contact : holder.contact;
     return holder;
   }
 
@@ -449,7 +467,7 @@ public final class FetchPlanner {
     double least = Double.POSITIVE_INFINITY;
     for (int i = 0; i < run.holders.size(); i++) {
       Holder holder = run.holders.get(i);
-      if (!run.tried.contains(holder)) {
+      if (!run.tried.contains(holder) && mayGive(holder, run)) {
         double cost = cost(holder, now) + (i < run.depots || holder.known ? 0 : 2);
         best = cost < least ? holder : best;
         least = Math.min(least, cost);
@@ -465,13 +483,25 @@ public final class FetchPlanner {
     }
   }
 
+  /** A suspect is tried once the leader is being told that the run is missed. */
+  private boolean mayGive(Holder holder, Run run) {
+    return isSelf(holder)
+        || (holder.state != HolderNews.State.ABSENT
+            && (holder.state != HolderNews.State.SUSPECTED || stranded.contains(run)));
+  }
+
+  private boolean isSelf(Holder holder) {
+    return holder.contact.getName().equals(self.getName());
+  }
+
   /** Few reads from few peers are cheapest. Luck keeps all readers from choosing the same ones. */
   private double cost(Holder holder, long now) {
-    if (holder.contact.getName().equals(self.getName())) {
+    if (isSelf(holder)) {
       return 0;
     }
     return (now - holder.failedAt < SUSPICION_MILLIS
                 || suspected.test(holder.contact.getName())
+                || holder.state == HolderNews.State.SUSPECTED
                 || (holder.read != null && holder.read.overtaken)
             ? 16
             : 0)

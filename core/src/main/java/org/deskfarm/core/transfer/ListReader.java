@@ -48,11 +48,21 @@ public final class ListReader {
     private final long hash;
     private final long madeAt;
 
-    private Ask(@Nullable Contact keeper, ReadList request, Cursor cursor, long now) {
+    /** What the same peer has sent just before. Only the last page's hash vouches for it. */
+    private final List<ByteString> earlier;
+
+    private Ask(
+        @Nullable Contact keeper,
+        ReadList request,
+        Cursor cursor,
+        long hash,
+        List<ByteString> earlier,
+        long now) {
       this.keeper = keeper;
       this.request = request;
       this.cursor = cursor;
-      hash = cursor.head.getHash();
+      this.hash = hash;
+      this.earlier = earlier;
       madeAt = now;
     }
   }
@@ -66,6 +76,9 @@ public final class ListReader {
     long hash;
     long restsUntil = Long.MIN_VALUE;
     @Nullable Ask ask;
+
+    /** It asks for the rest of an answer, and has yet to be made. */
+    @Nullable Ask sequel;
   }
 
   private final RandomGenerator random;
@@ -123,13 +136,17 @@ public final class ListReader {
       Ask last = cursor.ask;
       List<Contact> untried = new ArrayList<>(cursor.keepers);
       untried.removeAll(cursor.tried);
-      if (last == null
+      if (cursor.sequel != null) {
+        asks.add(cursor.sequel);
+        cursor.sequel = null;
+      } else if (last == null
           || (now - last.madeAt > patience && (last.keeper != null || !untried.isEmpty()))) {
         Contact keeper = untried.isEmpty() ? null : best.apply(untried);
         if (keeper != null) {
           cursor.tried.add(keeper);
         }
-        cursor.ask = new Ask(keeper, request(cursor), cursor, now);
+        cursor.ask =
+            new Ask(keeper, request(cursor), cursor, cursor.head.getHash(), List.of(), now);
         asks.add(cursor.ask);
       }
     }
@@ -139,11 +156,21 @@ public final class ListReader {
   /** The pages that are news. None if the answer isn't the leader's word, or there was none. */
   List<ListPage> answered(Ask ask, ListPages answer, long now) {
     Cursor cursor = ask.cursor;
-    if (!behind.contains(cursor) || cursor.pages != ask.request.getFrom()) {
+    if (!behind.contains(cursor) || cursor.pages != ask.request.getFrom() - ask.earlier.size()) {
+      return List.of();
+    }
+    List<ByteString> pages = new ArrayList<>(ask.earlier);
+    pages.addAll(answer.getPagesList());
+    if (answer.getPagesCount() > 0 && cursor.pages + pages.size() < ask.request.getTo()) {
+      if (ask.equals(cursor.ask)) {
+        ReadList rest = ask.request.toBuilder().setFrom(cursor.pages + pages.size()).build();
+        cursor.ask = new Ask(ask.keeper, rest, cursor, ask.hash, pages, now);
+        cursor.sequel = cursor.ask;
+      }
       return List.of();
     }
     long hash = cursor.hash;
-    for (ByteString page : answer.getPagesList()) {
+    for (ByteString page : pages) {
       hash = EncodedPages.hash(hash, page);
     }
     if (hash != ask.hash) {
@@ -159,11 +186,12 @@ public final class ListReader {
     cursor.pages = ask.request.getTo();
     cursor.hash = hash;
     cursor.ask = null;
+    cursor.sequel = null;
     cursor.tried.clear();
     if (cursor.pages == cursor.head.getPages()) {
       behind.remove(cursor);
     }
-    return answer.getPagesList().stream().map(EncodedPages::decode).toList();
+    return pages.stream().map(EncodedPages::decode).toList();
   }
 
   private ReadList request(Cursor cursor) {

@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.HolderNews;
 import org.deskfarm.format.wire.ListHead;
 import org.deskfarm.format.wire.ListPage;
 import org.deskfarm.format.wire.ListedShelf;
@@ -305,6 +306,56 @@ class FetchPlannerTest {
       }
       assertThat(here.keySet()).as("seed " + seed).allMatch(planner::whole);
     }
+  }
+
+  @Test
+  void aHolderThatTheLeaderSaysHasGoneIsLeftAtOnceAndIsCalledWhereItReturns() {
+    learn(1, true, ListPage.newBuilder().addShelves(run(10, 100, NEAR, FAR)));
+    FetchPlanner.Read first = onlyRead(0);
+
+    tell(NEAR, HolderNews.State.ABSENT);
+    FetchPlanner.Read second = onlyRead(0);
+    assertThat(second.holder).isEqualTo(FAR);
+    planner.ended(first, true, 0);
+    planner.ended(second, true, 0);
+    tell(FAR, HolderNews.State.ABSENT);
+    assertThat(planner.plan(0, true)).isEmpty();
+    assertThat(planner.plan(1_000, true)).isEmpty();
+    assertThat(missed(1_000)).containsExactly(10L);
+
+    Contact moved = NEAR.toBuilder().setPort(9).build();
+    tell(moved, HolderNews.State.SUSPECTED);
+    assertThat(onlyRead(2_000).holder).isEqualTo(moved);
+  }
+
+  @Test
+  void aLongListComesInBoundedAnswersAndCountsOnlyOnceItIsVouchedFor() {
+    for (int page = 0; page < 10; page++) {
+      var shelf = ListedShelf.newBuilder().addHolders(NEAR);
+      IntStream.range(5_000 * page, 5_000 * page + 5_000)
+          .forEach(run -> shelf.addDigests(run).addObjects(run));
+      list(1, true, ListPage.newBuilder().addShelves(shelf));
+    }
+    List<ByteString> forged = new ArrayList<>(pages);
+    forged.set(0, pages.get(1));
+    List<Contact> asked = new ArrayList<>();
+
+    while (planner.listed().length == 0) {
+      ListReader.Ask ask = onlyAsk(0);
+      asked.add(ask.keeper);
+      var answer = EncodedPages.answer(ask.request, NEAR.equals(ask.keeper) ? forged : pages);
+      assertThat(answer.getSerializedSize()).isLessThan(2 * EncodedPages.MESSAGE_BYTES);
+      planner.answered(ask, answer, 0);
+    }
+
+    assertThat(asked).containsExactly(NEAR, NEAR, NEAR, FAR, FAR, FAR);
+    assertThat(planner.listed()).hasSize(50_000);
+  }
+
+  private void tell(Contact holder, HolderNews.State state) {
+    var news = HolderNews.newBuilder().setContact(holder).setState(state);
+    planner.heard(
+        RunListing.newBuilder().setName(listing).setComplete(true).addHolders(news).build());
   }
 
   private RangeCopy copyRangeFour() {

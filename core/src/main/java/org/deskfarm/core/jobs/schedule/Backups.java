@@ -66,7 +66,8 @@ final class Backups {
       Predicate<TaskName> doubled,
       boolean cloned) {
     stragglers.clear();
-    Predicate<Attempt> needed = each -> each.replaces == 0 || lost.contains(each.task);
+    Set<TaskName> due = new HashSet<>(lost);
+    Predicate<Attempt> needed = each -> each.replaces == 0 || due.contains(each.task);
     findUnbacked(attempts, doubled);
     int peers = context.eligible.of(job).size();
     attempts.forEach(each -> each.divisible = divided.mayDivide(each, peers));

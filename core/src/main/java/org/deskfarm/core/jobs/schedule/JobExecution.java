@@ -42,6 +42,9 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   private static final long PAUSE_MILLIS = 1_000;
   private static final long LAST_MAPS_MILLIS = 1_000;
 
+  /** Beyond what the slots could start by the next review. Some may lack their input. */
+  private static final int LEAST_RERUNS_OFFERED = 1_000;
+
   final LoggedJob job;
   final Planner planner;
   final TaskChooser chooser;
@@ -384,7 +387,8 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
         attempts.all().isEmpty() && !awaitsWokenPcs() && JobStatusView.couldStart(this, context),
         now);
     exchange.review(
-        awaitsWokenPcs() || (!context.sessionManager.settled() && now - tickedAt >= PAUSE_MILLIS));
+        awaitsWokenPcs() || (!context.sessionManager.settled() && now - tickedAt >= PAUSE_MILLIS),
+        planner.slackMillis());
     attempts.takeBackUnlessDone(chooser.surplusLeases());
     attempts.discardBegun(each -> each.replaces != 0 && exchange.recovered(each.replaces));
     attempts.discardBegun(each -> each.overtaken(now) || planner.reduces.isHeldUp(each));
@@ -445,7 +449,9 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   }
 
   private List<TaskName> dueReruns(long asOf) {
-    return awaitsWokenPcs() ? List.of() : exchange.lost(asOf, slackMillis);
+    return awaitsWokenPcs()
+        ? List.of()
+        : exchange.lost(asOf, LEAST_RERUNS_OFFERED + attempts.all().size() + 2 * context.slots());
   }
 
   /** A new leader needn't wait for the peers to do this. */

@@ -1,6 +1,5 @@
 package org.deskfarm.core.jobs.schedule;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,7 +16,7 @@ import org.deskfarm.format.wire.TaskName;
 /** Which of a job's tasks are taken, by an attempt or for a retry, and which must run again. */
 final class TaskClaims {
   final Set<TaskName> retries = new LinkedHashSet<>();
-  final List<TaskName> reruns = new ArrayList<>();
+  final Set<TaskName> reruns = new LinkedHashSet<>();
 
   private final LoggedJob job;
   private final Homes homes;

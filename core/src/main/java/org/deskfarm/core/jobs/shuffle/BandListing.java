@@ -11,12 +11,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.state.LoggedJob;
-import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.store.leader.ObjectLocations.Sources;
 import org.deskfarm.core.store.placement.DepotBooking;
 import org.deskfarm.format.wire.Band;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * {@link ListKeepers}, and readers are told only where the lists end. So the leader's work grows
  * with the runs and with the readers, but not with their product. A new leader, or a retry, lists
  * them afresh. See journal/depots-list-runs.md.
+ *
+ * <p>A run is listed again only to name a holder that its entry lacks. Who is there is told apart,
+ * by {@link ListedHolders}.
  */
 final class BandListing {
   /** All readers are told at once no more often than this for each. */
@@ -57,6 +61,17 @@ final class BandListing {
   /** Readers that miss nothing hear of runs that have moved this much more seldom. */
   private static final int LEISURE = 3;
 
+  /** A new leader may have a million to list, and a dark floor as many to list again. */
+  private static final int RUNS_PER_TURN = 10_000;
+
+  private static final long TURN_MILLIS = 100;
+
+  /** Every reader that misses a run says so several times a second. */
+  private static final long SOUGHT_MILLIS = 1_000;
+
+  /** Runs whose entries name the same few of their holders. Some may have moved on since. */
+  private record Shelf(Sources listed, List<Run> runs) {}
+
   /** A winning run, or one that was. */
   static final class Run {
     final long digest;
@@ -64,8 +79,10 @@ final class BandListing {
     long object;
     private boolean counts;
 
-    /** A reader has missed it, so even holders that are suspected are listed. */
-    private boolean missed;
+    /** A reader has missed it, or all that were listed have gone. So every holder is listed. */
+    private boolean scarce;
+
+    private long soughtAt = Long.MIN_VALUE / 2;
 
     private @Nullable RunList list;
     private @Nullable Sources listed;
@@ -85,13 +102,15 @@ final class BandListing {
   private final Long2ObjectMap<Run> runs = new Long2ObjectOpenHashMap<>();
 
   /** The runs that have won, or been put out, since the last round. */
-  private final Set<Run> news = new LinkedHashSet<>();
+  private final SequencedSet<Run> news = new LinkedHashSet<>();
 
-  /** By holder, the runs that have been listed there. Some may have moved on since. */
-  private final Map<String, List<Run>> listedOn = new LinkedHashMap<>();
+  private final Long2ObjectMap<Run> byObject = new Long2ObjectOpenHashMap<>();
+  private final ListedHolders holders;
+  private final Map<Sources, Shelf> shelves = new HashMap<>();
+  private final Map<String, Set<Sources>> shelvesByHolder = new HashMap<>();
 
-  /** Those that a reader has missed, or that no holder answers for. */
-  private final Set<Run> sought = new LinkedHashSet<>();
+  /** Those whose entries may lack a holder that readers need. */
+  private final SequencedSet<Run> outdated = new LinkedHashSet<>();
 
   /** With the version that each has heard of. */
   private final Map<WorkerState, Integer> readers = new LinkedHashMap<>();
@@ -106,6 +125,10 @@ final class BandListing {
   private long digest;
   private boolean complete;
   private boolean revocations;
+
+  /** The last round had no room for all the news. */
+  private boolean unfinished;
+
   private long newBytes;
   private long allBytes;
   private long roundAt = Long.MIN_VALUE / 2;
@@ -124,6 +147,7 @@ final class BandListing {
     this.context = context;
     this.band = band;
     this.reads = reads;
+    holders = new ListedHolders(context);
     // A retry has a new lease.
     name = context.mark + job.leaseOf(context.mark);
     var lists = ListName.newBuilder().setJob(job.id()).setBand(band.getNumber()).setListing(name);
@@ -138,7 +162,8 @@ final class BandListing {
         run.map = map;
         run.object = output.getObject().getId();
         run.counts = true;
-        run.missed = false;
+        run.scarce = false;
+        byObject.put(run.object, run);
         news.add(run);
         newBytes += output.getObject().getSize();
         allBytes += output.getObject().getSize();
@@ -151,9 +176,18 @@ final class BandListing {
       if (output.getBand() == band.getNumber()) {
         Run run = runs.get(output.getDigest());
         run.counts = false;
+        byObject.remove(run.object);
         news.add(run);
         revocations = true;
       }
+    }
+  }
+
+  /** Of any object, whether or not it is one of the band's runs. */
+  void copiesChanged(long object) {
+    Run run = byObject.get(object);
+    if (run != null && run.listed != null) {
+      outdated.add(run);
     }
   }
 
@@ -177,11 +211,14 @@ final class BandListing {
     for (long each : digests) {
       Run run = runs.get(each);
       if (run != null && run.counts) {
-        run.missed = true;
+        run.scarce = true;
         missed.add(run);
+        if (context.now() - run.soughtAt >= SOUGHT_MILLIS) {
+          run.soughtAt = context.now();
+          outdated.add(run);
+        }
       }
     }
-    sought.addAll(missed);
     if (digests.isEmpty()) {
       seekers.remove(reader);
     } else if (reader != null && readers.containsKey(reader)) {
@@ -203,8 +240,15 @@ final class BandListing {
     long now = context.now();
     if (version > 0 && now - reviewedAt >= Math.min(gapMillis(), URGENT_MILLIS)) {
       reviewedAt = now;
-      relistMovedRuns();
-      publish();
+      boolean changed = holders.review(version + 1, this::gone);
+      for (int i = 0; i < RUNS_PER_TURN && !outdated.isEmpty(); i++) {
+        relist(outdated.removeFirst());
+      }
+      changed |= holders.review(version + 1, this::gone);
+      if (keepers.publish(readers.keySet(), version + 1) || changed) {
+        version++;
+        updates.clear();
+      }
       seekers.forEach(this::tell);
       if (toldVersion < version && now - toldAt >= (complete ? 1 : LEISURE) * gapMillis()) {
         tellAll();
@@ -228,18 +272,25 @@ final class BandListing {
                 || revocations
                 || worthARound(
                     newBytes, allBytes, job.winners.mapped(band.getNumber()), worthwhile));
-    if (tiled == complete && !(due && context.now() - roundAt >= gap)) {
+    long sinceRound = context.now() - roundAt;
+    if (unfinished ? sinceRound < TURN_MILLIS : tiled == complete && !(due && sinceRound >= gap)) {
       return;
     }
-    news.forEach(this::listNews);
-    news.clear();
+    boolean begun = unfinished;
+    for (int i = 0; i < RUNS_PER_TURN && !news.isEmpty(); i++) {
+      listNews(news.removeFirst());
+    }
+    unfinished = !news.isEmpty();
     revocations = false;
     newBytes = 0;
-    complete = tiled;
+    complete = tiled && !unfinished;
     roundAt = context.now();
-    keepers.publish(readers.keySet(), ++version);
+    holders.review(++version, this::gone);
+    keepers.publish(readers.keySet(), version);
     updates.clear();
-    tellAll();
+    if (!begun || !unfinished) {
+      tellAll();
+    }
   }
 
   /**
@@ -255,7 +306,7 @@ final class BandListing {
     digest -= run.listed == null ? 0 : run.digest;
     if (run.counts) {
       digest += run.digest;
-      list(run, context.store.sources(run.object, false));
+      list(run, sources(run));
     } else if (run.listed != null) {
       run.listed = null;
       requireNonNull(run.list).revoke(run.digest);
@@ -267,53 +318,71 @@ final class BandListing {
       run.list = keepers.listFor(run.digest, sources.holders(), expectedReaders());
     }
     run.list.add(run.digest, run.object, sources);
-    for (Contact holder : sources.holders()) {
-      if (run.listed == null || !run.listed.holders().contains(holder)) {
-        listedOn.computeIfAbsent(holder.getName(), _ -> new ArrayList<>()).add(run);
-      }
-    }
-    run.listed = sources;
-    if (sources.holders().isEmpty()) {
-      sought.add(run);
+    sources.holders().forEach(holders::add);
+    shelve(run, sources);
+  }
+
+  private Sources sources(Run run) {
+    Sources sources = context.store.sources(run.object, run.scarce);
+    return sources.holders().isEmpty() ? context.store.sources(run.object, true) : sources;
+  }
+
+  private void shelve(Run run, Sources listed) {
+    if (!listed.partial()) {
+      run.listed = listed;
+    } else if (!listed.equals(run.listed) || !shelves.containsKey(listed)) {
+      Shelf shelf = shelves.computeIfAbsent(listed, this::newShelf);
+      shelf.runs.add(run);
+      run.listed = shelf.listed;
     }
   }
 
-  /** A new home would otherwise wait for each holder that has gone, and then have to ask. */
-  private void relistMovedRuns() {
-    for (String holder : listedOn.keySet().stream().filter(this::isGone).toList()) {
-      for (Run run : requireNonNull(listedOn.remove(holder))) {
-        relist(run);
+  private Shelf newShelf(Sources listed) {
+    for (Contact holder : listed.holders()) {
+      shelvesByHolder.computeIfAbsent(holder.getName(), _ -> new LinkedHashSet<>()).add(listed);
+    }
+    return new Shelf(listed, new ArrayList<>(1));
+  }
+
+  /** A reader would otherwise have to miss each run whose listed holders have all gone. */
+  private void gone(String holder) {
+    for (Sources listed : List.copyOf(shelvesByHolder.getOrDefault(holder, Set.of()))) {
+      if (listed.holders().stream().noneMatch(holders::answers)) {
+        listed
+            .holders()
+            .forEach(each -> requireNonNull(shelvesByHolder.get(each.getName())).remove(listed));
+        for (Run run : requireNonNull(shelves.remove(listed)).runs) {
+          if (listed.equals(run.listed)) {
+            run.scarce = true;
+            outdated.add(run);
+          }
+        }
       }
     }
-    List.copyOf(sought).forEach(this::relist);
-    sought.removeIf(
-        run ->
-            !run.counts
-                || (run.listed != null
-                    && !run.listed.holders().stream()
-                        .map(Contact::getName)
-                        .allMatch(this::isGone)));
   }
 
   private void relist(Run run) {
-    if (run.listed != null && !news.contains(run)) {
-      Sources sources = context.store.sources(run.object, run.missed);
-      if (!sources.equals(run.listed)) {
-        list(run, sources);
-      }
+    Sources listed = run.listed;
+    if (listed == null || news.contains(run)) {
+      return;
+    }
+    Set<String> actual = names(context.store.sources(run.object, true));
+    if (names(listed).containsAll(actual)) {
+      return;
+    }
+    long good =
+        listed.holders().stream()
+            .filter(holder -> actual.contains(holder.getName()) && holders.answers(holder))
+            .count();
+    if (!run.scarce && good >= 2) {
+      shelve(run, new Sources(listed.holders(), listed.depots(), true));
+    } else {
+      list(run, sources(run));
     }
   }
 
-  private boolean isGone(String holder) {
-    Session session = context.sessionManager.session(holder);
-    return session == null ? !context.store.isAwaited(holder) : session.quiet(context.now());
-  }
-
-  private void publish() {
-    if (keepers.publish(readers.keySet(), version + 1)) {
-      version++;
-      updates.clear();
-    }
+  private static Set<String> names(Sources sources) {
+    return sources.holders().stream().map(Contact::getName).collect(Collectors.toSet());
   }
 
   private void tellAll() {
@@ -337,6 +406,7 @@ final class BandListing {
         .map(list -> list.headSince(heard))
         .filter(Objects::nonNull)
         .forEach(update::addHeads);
+    update.addAllHolders(holders.since(heard));
     return update.setComplete(complete).setDigest(digest).build();
   }
 

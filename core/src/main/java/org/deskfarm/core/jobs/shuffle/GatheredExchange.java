@@ -48,6 +48,7 @@ final class GatheredExchange implements RunExchange {
   private final StalledFetchDetector stalledFetches;
   private final BaseReach base;
   private final List<BandListing> listings = new ArrayList<>();
+  private final Runnable stopWatching;
   private long rolesReviewedAt;
 
   GatheredExchange(
@@ -62,12 +63,17 @@ final class GatheredExchange implements RunExchange {
     baseWait = new BaseWait(job, context, bands.influx);
     homes = new HomeTable(job, context, sizes, this::gathers);
     assignment = new ReducerAssignment(job, context, bands, sizes, homes, baseWait::mayGather);
-    losses =
-        new LostOutputs(job, context.store, peer -> context.sessionManager.session(peer) != null);
+    losses = new LostOutputs(job, context.store, context.sessionManager::session, context.now());
     liveCopies = new LiveCopies(context.loop, job, context.store);
     stalledFetches = new StalledFetchDetector(job, context, this::doWithout, this::shun);
     base = new BaseReach(job, context, losses);
     openListings();
+    stopWatching = context.store.watchCopies(this::copiesChanged);
+  }
+
+  private void copiesChanged(long object) {
+    losses.copiesChanged(object);
+    listings.forEach(listing -> listing.copiesChanged(object));
   }
 
   @Override
@@ -84,6 +90,7 @@ final class GatheredExchange implements RunExchange {
 
   @Override
   public void close() {
+    stopWatching.run();
     liveCopies.close();
     depots.close();
   }
@@ -92,6 +99,7 @@ final class GatheredExchange implements RunExchange {
   public void entered(Winner winner) {
     changed(winner.getTask());
     listings.forEach(listing -> listing.entered(winner));
+    losses.entered(winner);
     liveCopies.entered(winner);
   }
 
@@ -99,6 +107,7 @@ final class GatheredExchange implements RunExchange {
   public void ousted(Winner winner) {
     changed(winner.getTask());
     listings.forEach(listing -> listing.ousted(winner));
+    losses.ousted(winner);
     liveCopies.ousted(winner);
   }
 
@@ -196,7 +205,6 @@ final class GatheredExchange implements RunExchange {
   @Override
   public void holderLeft(Session peer) {
     depots.left(peer);
-    losses.peerLeft(peer, context.now());
   }
 
   @Override
@@ -224,21 +232,21 @@ final class GatheredExchange implements RunExchange {
   }
 
   @Override
-  public void review(boolean blind) {
+  public void review(boolean blind, long slackMillis) {
     long now = context.now();
     if (blind) {
       losses.restart(now);
     }
-    losses.review(now);
+    losses.review(now, slackMillis);
     liveCopies.review();
     baseWait.review(now);
   }
 
   @Override
-  public List<TaskName> lost(long asOf, long slackMillis) {
+  public List<TaskName> lost(long asOf, int most) {
     return context.sessionManager.settled()
-        ? losses.due(asOf, slackMillis)
-        : losses.dueUnderNewLeader(asOf, slackMillis);
+        ? losses.due(asOf, most)
+        : losses.dueUnderNewLeader(asOf, most);
   }
 
   @Override
@@ -273,7 +281,7 @@ final class GatheredExchange implements RunExchange {
 
   @Override
   public List<String> awaitedHolders() {
-    List<String> holders = losses.awaitedHolders(context.now());
+    List<String> holders = losses.awaitedHolders();
     return holders.isEmpty() ? base.awaitedHolders() : holders;
   }
 

@@ -15,7 +15,8 @@ import org.deskfarm.format.wire.ListName;
 /**
  * Decides which of a band's lists a run goes into, and who keeps each. A pair of depots keeps the
  * list of its own runs, since readers connect to it anyway. Readers stand in for depots that have
- * gone, and keep the lists of runs that lie elsewhere.
+ * gone, and keep the lists of runs that lie elsewhere. One that comes and goes is not sent its list
+ * each time.
  */
 final class ListKeepers {
   /** Every reader is told of each, and asks for each. Further pairs' runs share these. */
@@ -71,11 +72,13 @@ final class ListKeepers {
     DepotBooking.Pair pair = pairs.get(list);
     for (Session depot : pair == null ? List.<Session>of() : depots.present(pair)) {
       WorkerState worker = context.worker(depot);
-      if (worker != null && answers(worker)) {
+      if (worker != null && answers(worker) && !list.wasSentInVainTo(worker)) {
         keepers.add(worker);
       }
     }
     list.keepers().forEach(old -> addIfFit(old, keepers));
+    list.formerKeepers().removeIf(old -> !isPresent(old));
+    list.formerKeepers().forEach(old -> addIfFit(old, keepers));
     if (keepers.size() < KEEPERS && !keepers.containsAll(readers)) {
       List<WorkerState> all = List.copyOf(readers);
       int first = context.loop.random().nextInt(all.size());
@@ -93,8 +96,11 @@ final class ListKeepers {
   }
 
   private boolean answers(WorkerState worker) {
-    return worker.session.equals(context.sessionManager.session(worker.name()))
-        && !worker.session.quiet(context.now());
+    return isPresent(worker) && !worker.session.quiet(context.now());
+  }
+
+  private boolean isPresent(WorkerState worker) {
+    return worker.session.equals(context.sessionManager.session(worker.name()));
   }
 
   private RunList newList() {

@@ -109,15 +109,12 @@ public interface RunExchange extends Winners.Listener {
    * Looks again at which outputs are in reach. Call it in every tick.
    *
    * @param blind nobody can be blamed for the time since the last, as when the leader was paused
-   */
-  void review(boolean blind);
-
-  /**
-   * The finished tasks that must run again, by what was known at {@code asOf}.
-   *
    * @param slackMillis how long the job's pending maps have yet to run
    */
-  List<TaskName> lost(long asOf, long slackMillis);
+  void review(boolean blind, long slackMillis);
+
+  /** The first so many finished tasks that must run again, by what was known at {@code asOf}. */
+  List<TaskName> lost(long asOf, int most);
 
   /** Whether this attempt is the task's winner, and its output is out of reach. */
   boolean stillLost(TaskName task, long attempt);

@@ -2,6 +2,7 @@ package org.deskfarm.core.store.leader;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.store.placement.DepotBooking;
@@ -17,17 +18,17 @@ import org.deskfarm.format.wire.Place;
 
 /** What the leader's scheduler asks of, and tells, the leader's side of the store. */
 public interface ObjectLocations {
-  /** Where readers may find a run. So many of the holders, from the first, are depots. */
-  record Sources(List<Contact> holders, int depots) {}
+  /**
+   * Where readers may find a run. So many of the holders, from the first, are depots. They are
+   * {@code partial} if it has others.
+   */
+  record Sources(List<Contact> holders, int depots, boolean partial) {}
 
   /** Holders that are present, and whose disks have been reconciled since they came. */
   List<Session> presentHolders(long object);
 
   /** The names of the other holders that aren't lost. */
   List<String> awayHolders(long object);
-
-  /** The runs and the uncommitted chunks of which this peer has a copy. */
-  LongStream taskOutputsOn(String peer);
 
   /** The chunks that were put, of which this peer has a copy. */
   LongStream chunksOn(String peer);
@@ -72,10 +73,13 @@ public interface ObjectLocations {
   DepotBooking bookDepots(long job);
 
   /**
-   * Holders that answer or {@linkplain #isAwaited are awaited}. Unless {@code all} are wanted,
-   * those are only the depots if a small run has two.
+   * Unless {@code all} are wanted, only the holders that answer or {@linkplain #isAwaited are
+   * awaited}, and of those only the depots if a small run has two.
    */
   Sources sources(long run, boolean all);
+
+  /** Tells of each object that gains or loses a copy in the log, until the result is run. */
+  Runnable watchCopies(LongConsumer changed);
 
   /** Whether parity can give the object from what is on this floor. */
   boolean rebuildableOn(long object, String floor);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.LongConsumer;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.placement.Demands;
@@ -55,6 +57,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
   private final Map<Member, Reconciler> reconcilers = new HashMap<>();
   private final SequencedSet<Reconciler> unlogged = new LinkedHashSet<>();
   private final Deque<Discarded> discarded = new ArrayDeque<>();
+  final List<LongConsumer> copyWatchers = new ArrayList<>();
   final Repairer repairer;
   final ParityPlanner planner;
   final Tagger tagger;
@@ -149,6 +152,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
     repairer.monitor.suspect(object);
     planner.planSoon();
     tagger.sweep.copiesChanged(object);
+    copyWatchers.forEach(watcher -> watcher.accept(object));
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.deskfarm.core.env.TaskMemory;
@@ -147,16 +148,6 @@ final class StoreForJobs implements ObjectLocations {
   }
 
   @Override
-  public LongStream taskOutputsOn(String name) {
-    PeerRecord peer = catalogue.peers.named(name);
-    return peer == null
-        ? LongStream.empty()
-        : LongStream.concat(
-            catalogue.objects.objectsOf(peer, ObjectPurpose.MAP_OUTPUT),
-            catalogue.objects.objectsOf(peer, ObjectPurpose.UNCOMMITTED));
-  }
-
-  @Override
   public LongStream chunksOn(String name) {
     PeerRecord peer = catalogue.peers.named(name);
     return peer == null ? LongStream.empty() : catalogue.objects.objectsOf(peer, ObjectPurpose.PUT);
@@ -195,16 +186,17 @@ final class StoreForJobs implements ObjectLocations {
   @Override
   public Sources sources(long run, boolean all) {
     if (!catalogue.objects.contains(run)) {
-      return new Sources(List.of(), 0);
+      return new Sources(List.of(), 0, false);
     }
     List<Contact> depots = new ArrayList<>();
     List<Contact> others = new ArrayList<>();
     boolean small = !Placer.isLargeRun(catalogue.objects, run);
     for (PeerRecord peer : catalogue.objects.holders(run)) {
       Member member = members.reconciled(peer);
-      if (member == null
-          ? members.isAwaited(peer)
-          : all || !member.session.quiet(replicaReports.recorder.loop().now())) {
+      if (all
+          || (member == null
+              ? members.isAwaited(peer)
+              : !member.session.quiet(replicaReports.recorder.loop().now()))) {
         Contact contact = member == null ? peer.info.getContact() : member.contact();
         // The readers of a depot there would starve a new leader.
         boolean spare = member != null && member.onLeadersMachine;
@@ -214,7 +206,13 @@ final class StoreForJobs implements ObjectLocations {
     depots.sort(Comparator.comparing(Contact::getName));
     int count = depots.size();
     depots.addAll(all || count < 2 ? others : List.of());
-    return new Sources(depots, count);
+    return new Sources(depots, count, depots.size() < catalogue.objects.copies(run));
+  }
+
+  @Override
+  public Runnable watchCopies(LongConsumer changed) {
+    replicaReports.copyWatchers.add(changed);
+    return () -> replicaReports.copyWatchers.remove(changed);
   }
 
   @Override

@@ -31,7 +31,7 @@ class DoubtedHoldersTest extends OnAJobLog {
     jobs.apply(JobRecord.newBuilder().setJob(job).setLayout(layout).build(), ANN, 1);
     win(job, map(job, 0));
     map = jobs.running(job).winners.maps().iterator().next();
-    losses = new LostOutputs(jobs.running(job), locations(), _ -> false);
+    losses = new LostOutputs(jobs.running(job), locations(), _ -> holders.getFirst(), 0);
     losses.doubt(holders, 0);
   }
 
@@ -59,15 +59,14 @@ class DoubtedHoldersTest extends OnAJobLog {
 
   @Test
   void norBecauseAReducersHomeHasLeft() {
-    losses.peerLeft(holders.getFirst(), 0);
     losses.neededByOpenRanges(0);
 
     assertThat(due()).isEmpty();
   }
 
   private List<TaskName> due() {
-    losses.review(0);
-    return losses.due(LostOutputs.LEAST_GRACE_MILLIS, 0);
+    losses.review(0, 0);
+    return losses.due(LostOutputs.LEAST_GRACE_MILLIS, 1);
   }
 
   private ObjectLocations locations() {
@@ -76,6 +75,7 @@ class DoubtedHoldersTest extends OnAJobLog {
             switch (method.getName()) {
               case "presentHolders" -> holders;
               case "awayHolders" -> List.of();
+              case "reconciled" -> true;
               case "readable" -> !holders.isEmpty();
               default -> throw new UnsupportedOperationException(method.getName());
             };
