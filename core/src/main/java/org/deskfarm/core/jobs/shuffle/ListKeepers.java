@@ -83,7 +83,10 @@ final class ListKeepers {
       List<WorkerState> all = List.copyOf(readers);
       int first = context.loop.random().nextInt(all.size());
       for (int i = 0; i < all.size() && keepers.size() < KEEPERS; i++) {
-        addIfFit(all.get((first + i) % all.size()), keepers);
+        WorkerState reader = all.get((first + i) % all.size());
+        if (keepers.isEmpty() || !list.wasSentInVainTo(reader)) {
+          addIfFit(reader, keepers);
+        }
       }
     }
     return keepers;

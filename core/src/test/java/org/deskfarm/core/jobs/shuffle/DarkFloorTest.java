@@ -36,7 +36,9 @@ class DarkFloorTest extends OnAJobLog {
 
   private final SessionManager roster =
       new SessionManager(
-          new FakeLoop(), fake(Replica.Log.class, (_, _, _) -> Seating.getDefaultInstance()), null);
+          new FakeLoop(1),
+          fake(Replica.Log.class, (_, _, _) -> Seating.getDefaultInstance()),
+          null);
   private final Map<String, Session> present = new HashMap<>();
   private final Map<Long, List<String>> holders = new HashMap<>();
   private final List<Winner> maps = new ArrayList<>();

@@ -39,6 +39,7 @@ class FlappingPeersTest {
 
     assertThat(scene.winners(job, true)).hasSizeLessThan(120);
     assertThat(sent).isEmpty();
+    scene.awaitWinners(job, true, 70);
     scene.awaitCommit(job);
   }
 
