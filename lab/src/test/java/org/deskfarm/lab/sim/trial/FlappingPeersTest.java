@@ -39,7 +39,8 @@ class FlappingPeersTest {
 
     assertThat(scene.winners(job, true)).hasSizeLessThan(120);
     assertThat(sent).isEmpty();
-    scene.awaitWinners(job, true, 70);
+    // The nappers now pass for slow PCs, so one may do the rest alone.
+    scene.office.runFor(300_000);
     scene.awaitCommit(job);
   }
 
