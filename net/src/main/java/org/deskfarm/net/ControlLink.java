@@ -17,13 +17,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network.Receiver;
+import org.deskfarm.core.quorum.log.RequestKinds;
 import org.deskfarm.format.wire.Message;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,9 +39,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ControlLink extends ByteToMessageDecoder implements Link {
 
-  /** With this much unsent, messages are dropped. With this much undelivered, reading pauses. */
-  static final long MAX_BACKLOG_BYTES = 64_000_000;
-
   static final AttributeKey<Long> GENERATION = AttributeKey.valueOf("generation");
   static final AttributeKey<Long> EXPIRY = AttributeKey.valueOf("expiry");
 
@@ -55,17 +52,17 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
   /** What a write adds on the wire: its headers, TLS's record, and the acknowledgement. */
   private static final int PACKET_BYTES = 160;
 
+  private record Unsent(Message message, Backlogs.Room room) {}
+
   private final Identity remote;
   private final TrunkPacers pacers;
   private final Loop loop;
   private final Supplier<@Nullable Receiver> receiver;
-  private final AtomicLong unsent = new AtomicLong();
+  private final Backlogs.Account backlog;
   private volatile long pulsedAtNanos = System.nanoTime() - Long.MAX_VALUE / 2;
 
-  private final AtomicLong undelivered = new AtomicLong();
-
   // Guarded by this.
-  private List<Message> outbox = new ArrayList<>();
+  private List<Unsent> outbox = new ArrayList<>();
   private @Nullable Channel channel;
   private boolean broken;
   private @Nullable Future<?> pulses;
@@ -73,6 +70,7 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
   // The connection's thread alone uses these.
   private boolean owesReceipt;
   private boolean spoke;
+  private boolean fromASeat;
   private boolean awaitsReceipt;
   private int quietTicks;
   private long partReceiptAtNanos = pulsedAtNanos;
@@ -83,10 +81,12 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
       Identity remote,
       String remoteFloor,
       TrunkPacers pacers,
+      Backlogs backlogs,
       Loop loop,
       Supplier<@Nullable Receiver> receiver) {
     this.remoteFloor = remoteFloor;
     this.pacers = pacers;
+    backlog = backlogs.new Account();
     this.remote = remote;
     this.loop = loop;
     this.receiver = receiver;
@@ -125,11 +125,11 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
       log.error("Dropping a {} of {} bytes for {}", message.getKindCase(), size, remote.name());
       return;
     }
-    if (broken || unsent.get() > MAX_BACKLOG_BYTES) {
+    Backlogs.Room room = backlog.take(size, isOfTheSeats(message));
+    if (room == null) {
       return;
     }
-    unsent.addAndGet(weight(size));
-    outbox.add(message);
+    outbox.add(new Unsent(message, room));
     Channel ready = channel;
     if (ready != null && outbox.size() == 1) {
       ready.eventLoop().execute(() -> drain(ready));
@@ -174,6 +174,7 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
     if (!broken) {
       broken = true;
       outbox.clear();
+      backlog.close();
       stopPulses();
       tell(listener -> listener.broken(this));
     }
@@ -216,7 +217,7 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
       if (size > 0) {
         Message message = Message.parseFrom(frame.nioBuffer());
         locate(message);
-        deliver(context.channel(), message, weight(size));
+        deliver(context.channel(), message, size);
         // No handler wants it, but a decoder that passes nothing on reads on despite a pause.
         decoded.add(message);
       } else {
@@ -246,23 +247,38 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
     return "link to " + remote.name();
   }
 
-  private void deliver(Channel from, Message message, long weight) {
-    if (undelivered.addAndGet(weight) > MAX_BACKLOG_BYTES) {
+  private static boolean isOfTheSeats(Message message) {
+    return message.hasSeat() || message.getRecovery().hasKept();
+  }
+
+  private void deliver(Channel from, Message message, int size) {
+    fromASeat |= isOfTheSeats(message) && remote.role() == Identity.Role.PEER;
+    if (!backlog.received(size, fromASeat) && from.config().isAutoRead()) {
       from.config().setAutoRead(false);
       loop.execute(() -> from.config().setAutoRead(true));
     }
     Optional<Message> believed =
         from.hasAttr(Seatless.MARK) ? Seatless.credible(message) : Optional.of(message);
-    // Behind a new leader's backlog each commit took seconds, and the seats ran out meanwhile.
-    Executor lane = message.hasSeat() ? loop::executeFirst : loop;
-    lane.execute(
-        () -> {
-          undelivered.addAndGet(-weight);
-          Receiver listener = receiver.get();
-          if (listener != null && believed.isPresent()) {
-            listener.receive(this, believed.get());
-          }
-        });
+    lane(message)
+        .execute(
+            () -> {
+              backlog.delivered(size);
+              Receiver listener = receiver.get();
+              if (listener != null && believed.isPresent()) {
+                listener.receive(this, believed.get());
+              }
+            });
+  }
+
+  private Executor lane(Message message) {
+    if (isOfTheSeats(message)) {
+      // Behind a new leader's backlog each commit took seconds, and the seats ran out meanwhile.
+      return loop::executeFirst;
+    }
+    boolean pressing =
+        remote.role() != Identity.Role.PEER
+            && (message.hasWhoLeads() || RequestKinds.isPressing(message.getRequest()));
+    return pressing ? loop::executeSoon : loop;
   }
 
   private void tell(Consumer<Receiver> event) {
@@ -276,17 +292,17 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
   }
 
   private void drain(Channel to) {
-    List<Message> batch;
+    List<Unsent> batch;
     synchronized (this) {
       batch = outbox;
       outbox = new ArrayList<>();
     }
     try {
       long bytes = PACKET_BYTES;
-      for (Message message : batch) {
-        bytes += message.getSerializedSize();
-        long weight = weight(message.getSerializedSize());
-        to.write(encode(to, message)).addListener(_ -> unsent.addAndGet(-weight));
+      for (Unsent each : batch) {
+        bytes += each.message.getSerializedSize();
+        Backlogs.Room room = each.room;
+        to.write(encode(to, each.message)).addListener(_ -> backlog.sent(room));
         owesReceipt = false;
         spoke = true;
         if (!awaitsReceipt) {
@@ -321,10 +337,5 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
     if (++quietTicks > (awaitsReceipt ? PATIENCE_TICKS : IDLE_TICKS)) {
       var _ = to.close();
     }
-  }
-
-  /** Tiny messages count for their overhead; a huge one leaves room for those behind it. */
-  private static long weight(int size) {
-    return Math.clamp(size, 256, MAX_BACKLOG_BYTES / 4);
   }
 }

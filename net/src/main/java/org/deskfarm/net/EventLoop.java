@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -39,8 +40,10 @@ public final class EventLoop implements Loop, AutoCloseable {
   private final Queue<Appointment> appointments =
       new PriorityQueue<>(Comparator.comparingLong(Appointment::at));
   private final Queue<Runnable> urgent = new LinkedBlockingQueue<>();
+  private final Queue<Runnable> soon = new ConcurrentLinkedQueue<>();
   private final StallMonitor stalls = new StallMonitor();
   private long actionStartedAt;
+  private long soonRestsUntilNanos = origin;
   private volatile @Nullable Thread runner;
 
   /** A loop that halts the process if an action throws: its state can no longer be trusted. */
@@ -62,6 +65,17 @@ public final class EventLoop implements Loop, AutoCloseable {
   public void executeFirst(Runnable action) {
     urgent.add(action);
     execute(() -> {});
+  }
+
+  @Override
+  public void executeSoon(Runnable action) {
+    soon.add(action);
+    execute(
+        () -> {
+          if (soon.remove(action)) {
+            action.run();
+          }
+        });
   }
 
   @Override
@@ -123,6 +137,13 @@ public final class EventLoop implements Loop, AutoCloseable {
       // Only those that are there now, so that the others are never starved.
       for (int count = urgent.size(); count > 0; count--) {
         urgent.remove().run();
+        actionStartedAt = elapsedMillis();
+      }
+      if (!soon.isEmpty() && System.nanoTime() - soonRestsUntilNanos >= 0) {
+        long began = System.nanoTime();
+        soon.remove().run();
+        long ended = System.nanoTime();
+        soonRestsUntilNanos = ended + (ended - began);
         actionStartedAt = elapsedMillis();
       }
       action.run();

@@ -30,6 +30,7 @@ public final class Transport implements Network, AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Transport.class);
 
   final Connector connector;
+  final Backlogs backlogs;
   private final Loop loop;
   private final Streams streams;
   private final Gossip gossip;
@@ -40,10 +41,12 @@ public final class Transport implements Network, AutoCloseable {
   private volatile @Nullable Receiver receiver;
 
   public Transport(Credentials credentials, Loop loop) throws IOException {
-    this(credentials, loop, new SignatureChecker(credentials.authority));
+    this(credentials, loop, new SignatureChecker(credentials.authority), Backlogs.ofThisProcess());
   }
 
-  Transport(Credentials credentials, Loop loop, SignatureChecker signatures) throws IOException {
+  Transport(Credentials credentials, Loop loop, SignatureChecker signatures, Backlogs backlogs)
+      throws IOException {
+    this.backlogs = backlogs;
     this.loop = loop;
     this.connector = new Connector(credentials, signatures);
     this.streams = new Streams(connector);
@@ -168,7 +171,7 @@ public final class Transport implements Network, AutoCloseable {
   }
 
   private ControlLink newLink(Identity remote, String floor) {
-    var link = new ControlLink(remote, floor, streams.pacers(), loop, () -> sorter);
+    var link = new ControlLink(remote, floor, streams.pacers(), backlogs, loop, () -> sorter);
     gossip.opened(link);
     return link;
   }

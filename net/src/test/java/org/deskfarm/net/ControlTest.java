@@ -91,7 +91,7 @@ class ControlTest {
         link.send(message(2, 0));
       }
     }
-    assertThat(arrived).isEqualTo(ControlLink.MAX_BACKLOG_BYTES / 1_000_000);
+    assertThat(arrived).isEqualTo(Backlogs.MOST_BYTES_OF_A_LINK / 1_000_000);
   }
 
   @Test
@@ -112,7 +112,7 @@ class ControlTest {
       }
     }
     // One backlog at each end, and what the sockets hold.
-    assertThat(arrived).isLessThan(3 * (int) ControlLink.MAX_BACKLOG_BYTES / 1_000_000);
+    assertThat(arrived).isLessThan(3 * (int) Backlogs.MOST_BYTES_OF_A_LINK / 1_000_000);
   }
 
   private void sendUntilClosed(Link link) {
@@ -288,7 +288,8 @@ class ControlTest {
   }
 
   private static ControlLink linkOf(Node node, Identity remote) {
-    return new ControlLink(remote, "", new TrunkPacers(), node.loop, () -> node);
+    return new ControlLink(
+        remote, "", new TrunkPacers(), Backlogs.ofThisProcess(), node.loop, () -> node);
   }
 
   private static void passOneSecond(EmbeddedChannel... channels) {

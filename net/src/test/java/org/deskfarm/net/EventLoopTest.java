@@ -3,6 +3,7 @@ package org.deskfarm.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.deskfarm.net.Office.next;
 
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
@@ -67,6 +68,21 @@ class EventLoopTest {
     for (String expected : new String[] {"first", "second", "backlog", "sequel"}) {
       assertThat(next(seen)).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void anActionThatIsWantedSoonOvertakesABacklogButAFloodOfThemDoesNotStarveIt()
+      throws InterruptedException {
+    loop.execute(
+        () -> {
+          loop.execute(() -> seen.add("backlog"));
+          loop.executeSoon(() -> seen.add("soon"));
+          loop.executeSoon(() -> seen.add("flood"));
+          loop.executeSoon(() -> seen.add("flood"));
+        });
+
+    List<Object> order = List.of(next(seen), next(seen), next(seen), next(seen));
+    assertThat(order).startsWith("soon").endsWith("flood").containsOnlyOnce("soon", "backlog");
   }
 
   @Test

@@ -96,7 +96,11 @@ class FuzzTest {
       fuzz(
           frames.array(),
           DecoderException.class,
-          input -> feed(new ControlLink(ANN, "", new TrunkPacers(), loop, () -> null), input));
+          input ->
+              feed(
+                  new ControlLink(
+                      ANN, "", new TrunkPacers(), Backlogs.ofThisProcess(), loop, () -> null),
+                  input));
     }
   }
 

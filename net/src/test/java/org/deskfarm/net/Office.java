@@ -27,7 +27,7 @@ final class Office implements AutoCloseable {
     final Contact contact;
 
     Node(Credentials credentials, SignatureChecker signatures) throws IOException {
-      transport = new Transport(credentials, loop, signatures);
+      transport = new Transport(credentials, loop, signatures, new Backlogs(2L << 30));
       transport.receiveWith(this);
       contact =
           Contact.newBuilder()

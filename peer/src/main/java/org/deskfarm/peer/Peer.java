@@ -63,7 +63,7 @@ public final class Peer implements Closeable {
   private static final Duration REQUEST_PATIENCE = Duration.ofSeconds(30);
   private static final long WORK_CHECK_MILLIS = 2_000;
 
-  private final EventLoop loop = new EventLoop();
+  final EventLoop loop = new EventLoop();
   private final Transport transport;
   private final PeerStorage storage;
   private final DirectoryFile memory;

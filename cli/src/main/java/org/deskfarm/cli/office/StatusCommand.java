@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
     name = "status",
     description = {
       "Show the peers, the coordinator and repair.",
-      "If no leader answers in 5 s, it names the seats that are missing."
+      "If no leader answers in 5 s, it names a busy one, or the seats that are missing."
     })
 public final class StatusCommand extends Subcommand implements Callable<Integer> {
   /** Longer than a failover, and short enough for someone who wonders what is wrong. */

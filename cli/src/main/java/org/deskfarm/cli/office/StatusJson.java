@@ -49,6 +49,7 @@ public final class StatusJson {
     json.addProperty("peers_present", roll.seats().size() - roll.missing().size());
     json.addProperty("peers_away", roll.missing().size());
     json.add("leader", null);
+    json.addProperty("busy_leader", roll.leader().isEmpty() ? null : roll.leader());
     json.add("seats", JsonOption.strings(roll.seats()));
     json.add("missing_seats", JsonOption.strings(roll.missing()));
     var reasons = new JsonObject();

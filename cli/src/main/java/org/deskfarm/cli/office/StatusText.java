@@ -114,13 +114,18 @@ public final class StatusText {
       return "no quorum: no peer that the profile names has answered";
     }
     var table = new TextTable("ll");
-    table.row("leader", "none");
+    table.row("leader", roll.leader().isEmpty() ? "none" : roll.leader());
     table.row("seats", names(roll.seats()));
     if (roll.missing().equals(roll.seats()) && roll.reasons().isEmpty()) {
       table.row("", "none answers, so these are as this profile last knew them");
     }
     table.row("missing seats", names(roll.missing()));
     roll.reasons().forEach((peer, why) -> table.row("peer " + peer, "runs, but " + why));
+    if (!roll.leader().isEmpty()) {
+      return table
+          + "the leader has its quorum, but has not answered: it is busy, or this PC can't reach"
+          + " it";
+    }
     int needed = roll.seats().size() / 2 + 1;
     return table
         + "no quorum: files and jobs wait until "

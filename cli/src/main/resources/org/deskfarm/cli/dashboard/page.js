@@ -62,6 +62,10 @@ function showFigure(id, tone, headline, ...notes) {
 
 async function readOffice() {
   const office = await read('office', 12);
+  if (office.busy_leader) {
+    write(byId('coordinator'), `PC ${office.busy_leader} leads`);
+    throw new Error('The leader has not answered: it is busy, or out of reach from here.');
+  }
   if (!office.quorum) {
     write(byId('coordinator'), 'No leader');
     const missing = office.missing_seats.join(', ') || 'none';

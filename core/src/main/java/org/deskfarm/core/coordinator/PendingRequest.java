@@ -11,6 +11,7 @@ import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.quorum.log.DurabilityLevel;
 import org.deskfarm.core.quorum.log.Instalments;
+import org.deskfarm.core.quorum.log.RequestKinds;
 import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.wire.AccessReply;
@@ -208,27 +209,27 @@ final class PendingRequest implements Call {
 
   @Override
   public void read(Supplier<Reply.Builder> read) {
-    leader
-        .log()
-        .read(
-            () -> {
-              try {
-                Reply.Builder reply = Answers.orRefusal(() -> guarded(read));
-                if (reply.getStore().hasOpened() && !request.getStore().getOpen().getKeptStates()) {
-                  OpenFiles open = request.getStore().getOpen();
-                  recordRead(
-                      Stream.concat(Stream.of(open.getPath()), open.getMorePathsList().stream()),
-                      reply);
+    Consumer<Runnable> log =
+        RequestKinds.isPressing(request) ? leader.log()::readSoon : leader.log()::read;
+    log.accept(
+        () -> {
+          try {
+            Reply.Builder reply = Answers.orRefusal(() -> guarded(read));
+            if (reply.getStore().hasOpened() && !request.getStore().getOpen().getKeptStates()) {
+              OpenFiles open = request.getStore().getOpen();
+              recordRead(
+                  Stream.concat(Stream.of(open.getPath()), open.getMorePathsList().stream()),
+                  reply);
 
-                } else if (reply.getStore().hasBackup()) {
-                  recordRead(Stream.of(Paths.ROOT), reply);
-                } else {
-                  answerWhenSafe(reply);
-                }
-              } catch (DamagedState damage) {
-                refuseAndStop(damage);
-              }
-            });
+            } else if (reply.getStore().hasBackup()) {
+              recordRead(Stream.of(Paths.ROOT), reply);
+            } else {
+              answerWhenSafe(reply);
+            }
+          } catch (DamagedState damage) {
+            refuseAndStop(damage);
+          }
+        });
   }
 
   /**

@@ -33,6 +33,14 @@ public interface Loop extends Executor {
   }
 
   /**
+   * As {@link #execute}, also from other threads, but it may overtake a backlog. Such actions get
+   * no more than half of the thread that way, so that they can't starve the rest.
+   */
+  default void executeSoon(Runnable action) {
+    execute(action);
+  }
+
+  /**
    * For how much of the last few seconds the PC has kept this whole process from running. Load
    * doesn't count, be it its own or its neighbours'.
    */

@@ -284,17 +284,33 @@ public final class SessionClient implements Network.Receiver {
     long beat = Math.max(usual, beatSpacingMillis);
     if (link == null) {
       open();
-    } else if (now - heardAt > patienceMillis(beat) + directory.heirs.deferenceMillis()) {
-      heardAt = now;
+    } else {
+      if (now - sentAt > beat - Timing.BUSY_BEAT_MILLIS) {
+        flush();
+      }
+      if (leaderIsOverdue(now, beat)) {
+        // Its orders may be among the actions that this tick has overtaken.
+        loop.execute(() -> suspectIfOverdue(now, beat));
+      }
+    }
+    if (!gone) {
+      loop.punctually(Timing.BUSY_BEAT_MILLIS, this::tick);
+    }
+  }
+
+  private boolean leaderIsOverdue(long asOf, long beat) {
+    return asOf - heardAt > patienceMillis(beat) + directory.heirs.deferenceMillis();
+  }
+
+  private void suspectIfOverdue(long asOf, long beat) {
+    if (link != null && leaderIsOverdue(asOf, beat)) {
+      heardAt = loop.now();
       overdue = true;
       log.debug("The leader is overdue");
       directory.suspect();
-      flush();
-    } else if (now - sentAt > beat - Timing.BUSY_BEAT_MILLIS) {
-      flush();
-    }
-    if (!gone) {
-      loop.after(Timing.BUSY_BEAT_MILLIS, this::tick);
+      if (sentAt < asOf) {
+        flush();
+      }
     }
   }
 

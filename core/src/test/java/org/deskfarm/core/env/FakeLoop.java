@@ -21,6 +21,9 @@ public final class FakeLoop implements Loop {
   /** How long an action waits, unless it goes first. */
   public long backlogMillis;
 
+  /** How long a timer waits once it is due, unless it is punctual. */
+  public long timersLateMillis;
+
   /** Once it is set, the loop outlives faults as a real one does, and lists them here. */
   public @Nullable List<Throwable> survived;
 
@@ -59,17 +62,22 @@ public final class FakeLoop implements Loop {
 
   @Override
   public void after(long millis, Runnable action) {
+    punctually(millis + timersLateMillis, action);
+  }
+
+  @Override
+  public void punctually(long millis, Runnable action) {
     timers.add(new Timer(now + millis, scheduled++, action));
   }
 
   @Override
   public void execute(Runnable action) {
-    after(backlogMillis, action);
+    punctually(backlogMillis, action);
   }
 
   @Override
   public void executeFirst(Runnable action) {
-    after(0, action);
+    punctually(0, action);
   }
 
   @Override

@@ -58,6 +58,20 @@ class SessionClientTest implements Network, Directory.Memory, Storage, Work {
     assertThat(sent).anyMatch(SessionClientTest::asksWhoLeads);
   }
 
+  @Test
+  void itBeatsThroughItsOwnBacklogAndBlamesNoLeaderWhoseOrdersMayBeInIt() {
+    elect(2, contact("second", "there"));
+    loop.run(3_000);
+    sent.clear();
+    loop.backlogMillis = 60_000;
+    loop.timersLateMillis = 60_000;
+
+    loop.run(20_000);
+
+    assertThat(sent).filteredOn(Message::hasReport).hasSizeGreaterThanOrEqualTo(20);
+    assertThat(sent).noneMatch(SessionClientTest::asksWhoLeads);
+  }
+
   @ParameterizedTest
   @CsvSource({"there, 10", "here, 2"})
   void itKeepsItsLeaseUnlessTheSuccessorSharesItsMachine(String host, int kept) {

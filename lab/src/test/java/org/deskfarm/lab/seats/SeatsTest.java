@@ -408,6 +408,20 @@ class SeatsTest {
     QuorumStatus call = client.await(client.directory::rollCall);
     assertThat(call.seats()).hasSize(5);
     assertThat(call.missing()).containsExactlyInAnyOrder("0", "3", "4");
+    assertThat(call.leader()).isEmpty();
+  }
+
+  @Test
+  void theRollCallTellsALeaderThatIsTooBusyToAnswerFromNone() {
+    var office = new Office(1, 5);
+    office.timeline.runFor(2_000);
+    Pc leader = office.leader();
+    Client client = office.client();
+    leader.loop.occupy(12_000);
+    assertThat(client.await(false, 5_000)).isEmpty();
+    QuorumStatus call = client.await(client.directory::rollCall);
+    assertThat(call.leader()).isEqualTo(leader.name());
+    assertThat(call.missing()).isEmpty();
   }
 
   @Test

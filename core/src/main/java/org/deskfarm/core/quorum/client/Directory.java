@@ -151,6 +151,7 @@ public final class Directory implements Network.Receiver {
         .addAllVoidEpochs(voidEpochs.list())
         .setLastSwitch(lastSwitch)
         .clearSeated()
+        .clearFollowed()
         .clearAbstention()
         .clearElectorate()
         .build();

@@ -1,7 +1,9 @@
 package org.deskfarm.core.quorum.log;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -16,9 +18,14 @@ import org.deskfarm.format.wire.Seating;
  *
  * @param reasons for each peer that runs and has a log, but doesn't help to make a majority, why
  * @param release the one that the office is known to run, or empty, as after a stop
+ * @param leader the one that a majority follows, though it may not answer; or empty
  */
 public record QuorumStatus(
-    List<String> seats, List<String> missing, SortedMap<String, String> reasons, String release) {
+    List<String> seats,
+    List<String> missing,
+    SortedMap<String, String> reasons,
+    String release,
+    String leader) {
   private static final String FORKED =
       "it follows another history than this profile has seen, as after a restore from backups."
           + " Switch on every seat, and if that does not help, run `deskfarm admin recover`";
@@ -31,6 +38,7 @@ public record QuorumStatus(
   public static final class Sheet {
     private final Set<String> seated = new HashSet<>();
     private final SortedMap<String, String> reasons = new TreeMap<>();
+    private final Map<String, String> followed = new HashMap<>();
     private Electorate newest = Electorate.getDefaultInstance();
     private Position awaited = Position.getDefaultInstance();
 
@@ -40,6 +48,7 @@ public record QuorumStatus(
       } else if (answer.getSeated()) {
         seated.add(peer);
         reasons.compute(peer, (_, _) -> forked ? FORKED : null);
+        followed.put(peer, answer.getFollowed());
       }
       if (Positions.before(newest.getEnd(), answer.getElectorate().getEnd())) {
         newest = answer.getElectorate();
@@ -66,11 +75,25 @@ public record QuorumStatus(
       if (behind && seated.containsAll(seats)) {
         seats.forEach(seat -> reasons.putIfAbsent(seat, BEHIND));
       }
+      String leader = seats.stream().filter(seat -> isFollowed(seat, seats)).findAny().orElse("");
       return new QuorumStatus(
           seats,
-          seats.stream().filter(seat -> !seated.contains(seat)).toList(),
+          seats.stream().filter(seat -> !seated.contains(seat) && !seat.equals(leader)).toList(),
           reasons,
-          last.getOrLater() ? "" : last.getRelease());
+          last.getOrLater() ? "" : last.getRelease(),
+          leader);
+    }
+
+    /** A leader that is too busy to answer follows itself. */
+    private boolean isFollowed(String leader, List<String> seats) {
+      List<String> followers =
+          seats.stream()
+              .filter(seat -> !reasons.containsKey(seat))
+              .filter(seat -> leader.equals(followed.getOrDefault(seat, seat)))
+              .toList();
+      return followers.contains(leader)
+          && 2 * followers.size() > seats.size()
+          && followers.stream().anyMatch(followed::containsKey);
     }
   }
 }

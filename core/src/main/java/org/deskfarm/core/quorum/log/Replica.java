@@ -98,6 +98,11 @@ public interface Replica {
     /** Runs {@code read} once the state holds everything that was committed before this call. */
     void read(Runnable read);
 
+    /** The same, without waiting for the loop's backlog. */
+    default void readSoon(Runnable read) {
+      read(read);
+    }
+
     /** Runs the action once the clients' changes so far are on enough disks to be told of. */
     default void whenKept(DurabilityLevel stake, Runnable action) {
       action.run();

@@ -1,10 +1,20 @@
 package org.deskfarm.core.quorum.log;
 
+import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.Request;
 
 /** Tells the requests that change something from those that only ask. */
 public final class RequestKinds {
   private RequestKinds() {}
+
+  /** What a person needs to see what is wrong, and to stop it. These overtake a backlog. */
+  public static boolean isPressing(Request request) {
+    JobRequest job = request.getJob();
+    return request.hasStatus()
+        || job.hasCancel()
+        || job.hasList()
+        || (job.hasWatch() && job.getWatch().getWaitMillis() == 0);
+  }
 
   public static boolean isChange(Request request) {
     return switch (request.getKindCase()) {

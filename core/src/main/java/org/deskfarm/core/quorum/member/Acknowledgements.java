@@ -71,7 +71,7 @@ final class Acknowledgements {
   void reviewSoon() {
     if (!reviewDue && (!waiters.isEmpty() || outputUnmarked())) {
       reviewDue = true;
-      loop.execute(this::review);
+      loop.executeSoon(this::review);
     }
   }
 

@@ -118,7 +118,8 @@ final class LeaderLog implements Replica.Log {
       return;
     }
     // An idle log doesn't wait for the loop's backlog, which is seconds long in a new leader.
-    if (unproposed.isEmpty() && (barrier.busy() || unapplied.isEmpty())) {
+    if (record.getJob().hasCancel()
+        || (unproposed.isEmpty() && (barrier.busy() || unapplied.isEmpty()))) {
       loop.executeFirst(this::propose);
     } else if (unproposed.isEmpty()) {
       loop.execute(this::propose);
@@ -135,6 +136,18 @@ final class LeaderLog implements Replica.Log {
       confirming = true;
       loop.execute(this::confirm);
     }
+  }
+
+  @Override
+  public void readSoon(Runnable read) {
+    consensus.confirm(
+        stillLeading -> {
+          if (stillLeading) {
+            loop.executeSoon(() -> runUnlessOver(read));
+          } else {
+            read(read);
+          }
+        });
   }
 
   @Override

@@ -105,6 +105,12 @@ final class Seat {
     return membershipManager != null || elections.hasLeader();
   }
 
+  /** The name of the leader that it follows, or "". */
+  String followed() {
+    Member leader = elections.leader();
+    return leader == null ? "" : leader.getName();
+  }
+
   Membership membership() {
     return consensus.membership();
   }

@@ -171,11 +171,14 @@ public final class Seats implements Network.Receiver {
           subscribers.add(from);
         }
         Seating.Builder answer = tell(from).toBuilder();
+        Seat seat = lifecycle.seat();
+        if (seat != null && !fromPeer) {
+          answer.setFollowed(lead() != null ? raftTransport.contact().getName() : seat.followed());
+        }
         if (message.getWhoLeads().getBrief()) {
           answer.clearPeers();
         }
         from.send(Message.newBuilder().setSeating(answer).build());
-        Seat seat = lifecycle.seat();
         if (seat != null) {
           seat.complained(from.remote(), message.getWhoLeads().getUnreachableTerm());
         }

@@ -258,7 +258,8 @@ public final class Consensus {
     step(
         () ->
             node.query("confirm", QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
-                .whenComplete((_, failure) -> loop.execute(() -> result.accept(failure == null)))
+                .whenComplete(
+                    (_, failure) -> loop.executeFirst(() -> result.accept(failure == null)))
                 .isDone());
   }
 
