@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutSource;
@@ -23,6 +24,7 @@ import org.deskfarm.core.jobs.state.JobStates;
 import org.deskfarm.engine.stream.ShippedScripts;
 import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.AttemptLog;
+import org.deskfarm.format.wire.GivenToken;
 import org.deskfarm.format.wire.JobList;
 import org.deskfarm.format.wire.JobReply;
 import org.deskfarm.format.wire.JobRequest;
@@ -159,26 +161,48 @@ public final class Jobs {
     }
   }
 
-  /** Waits for a job's end, however long the coordinator may be away. */
+  /** What a repeat of a statement is told, if its token has acted on the table. */
+  public Optional<JobStatus> findToken(GivenToken token) throws Unreachable, InterruptedException {
+    JobReply found = ask(JobRequest.newBuilder().setFindToken(token));
+    return found.hasStatus() ? Optional.of(found.getStatus()) : Optional.empty();
+  }
+
+  /**
+   * Waits for a job's end, however long the coordinator may be away.
+   *
+   * @throws Unreachable if the job has been forgotten meanwhile, and so its outcome is unknown
+   */
   public JobStatus await(JobStatus known, Watcher watcher)
       throws IOException, InterruptedException {
+    if (known.getRepeated()) {
+      return known;
+    }
     JobStatus job = known;
     // The answer to a change has no recipe, so even a job that has ended is asked for once.
     do {
       if (job.getState() == JobState.RUNNING) {
         watcher.running(job);
       }
-      job = nextStatus(job.getJob(), watcher);
+      job = nextStatus(job, watcher);
     } while (job.getState() == JobState.RUNNING);
     return job;
   }
 
-  private JobStatus nextStatus(long job, Watcher watcher) throws InterruptedException {
+  private JobStatus nextStatus(JobStatus last, Watcher watcher)
+      throws Unreachable, InterruptedException {
     while (true) {
       try {
-        return watch(job, WATCH_MILLIS);
+        return watch(last.getJob(), WATCH_MILLIS);
       } catch (Unreachable e) {
         watcher.outOfTouch(String.valueOf(e.getMessage()));
+      } catch (Refused refused) {
+        if (refused.reason() != Refusal.Reason.NOT_FOUND || last.getSubmittedMillis() == 0) {
+          throw refused;
+        }
+        throw new Unreachable(
+            "job %d is no longer remembered, so it may or may not have committed; look at %s before you repeat it"
+                .formatted(
+                    last.getJob(), last.getOutput().isEmpty() ? "its output" : last.getOutput()));
       }
     }
   }

@@ -27,6 +27,7 @@ import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.TableDrop;
 import org.deskfarm.format.wire.TableVersion;
 import org.deskfarm.format.wire.UserUsage;
 
@@ -73,6 +74,11 @@ public final class Names {
       throws Unreachable, InterruptedException {
     var remove = Remove.newBuilder().setPath(path).setRecursive(recursive).setPurge(purge);
     return pages(StoreRequest.newBuilder().setRemove(remove)).getLast().getNotice();
+  }
+
+  /** It is refused as CHANGED while a job is changing the table. */
+  public void drop(String path, TableDrop drop) throws Unreachable, InterruptedException {
+    ask(StoreRequest.newBuilder().setRemove(Remove.newBuilder().setPath(path).setDrop(drop)));
   }
 
   public void createSnapshot(String path, String name) throws Unreachable, InterruptedException {

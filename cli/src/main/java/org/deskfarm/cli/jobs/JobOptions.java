@@ -67,7 +67,8 @@ public final class JobOptions {
       paramLabel = "TEXT",
       description =
           "Makes the command safe to repeat: it joins your job with this token if the code, options"
-              + " and input are the same, and it is running or its output is intact.")
+              + " and input are the same, and it is running or its output is intact. A statement"
+              + " acts on its table once.")
   private String token = "";
 
   @Option(names = "--detach", description = "Print the job's id, and don't wait.")

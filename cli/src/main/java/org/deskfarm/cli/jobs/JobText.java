@@ -85,6 +85,10 @@ public final class JobText {
 
   /** One line for a job that has ended, and then the cause if it failed. */
   public static String outcome(JobStatus job) {
+    if (job.getRepeated()) {
+      return "skipped: this statement has acted on %s already, under that token%s. A new token would run it again"
+          .formatted(job.getOutput(), job.getJob() == 0 ? "" : ", as job " + job.getJob());
+    }
     String ended = "job " + job.getJob() + " " + state(job);
     String time = duration(job.getElapsedMillis());
     return switch (job.getState()) {

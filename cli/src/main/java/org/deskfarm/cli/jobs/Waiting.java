@@ -56,7 +56,11 @@ public final class Waiting {
       Terminal terminal, Jobs jobs, JobStatus submitted, boolean detach, String advice)
       throws IOException, InterruptedException {
     tellLeftOut(terminal, submitted);
-    if (detach) {
+    if (submitted.getRepeated() && submitted.getJob() == 0) {
+      terminal.message(JobText.outcome(submitted));
+      return ExitStatus.DONE;
+    } else if (detach) {
+      terminal.message(submitted.getRepeated() ? JobText.outcome(submitted) : "");
       printId(terminal, jobs, submitted);
       return ExitStatus.DONE;
     }
@@ -87,7 +91,7 @@ public final class Waiting {
 
   void printId(Terminal terminal, Jobs jobs, JobStatus known)
       throws IOException, InterruptedException {
-    JobStatus job = format.wanted() ? jobs.status(known.getJob()) : known;
+    JobStatus job = format.wanted() && !known.getRepeated() ? jobs.status(known.getJob()) : known;
     format.print(terminal, () -> JobJson.of(job), job::getJob);
   }
 

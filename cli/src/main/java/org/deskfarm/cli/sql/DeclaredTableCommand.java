@@ -6,13 +6,11 @@ import java.util.concurrent.Callable;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.jobs.JobOptions;
-import org.deskfarm.cli.jobs.JobWatch;
 import org.deskfarm.cli.jobs.Waiting;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.sql.plan.QueryPlanner;
-import org.deskfarm.sql.plan.RefusedStatementException;
 import org.deskfarm.sql.run.DuckDbDatabase;
 import org.deskfarm.sql.run.DuckDbLibrary;
 import picocli.CommandLine.Command;
@@ -57,20 +55,17 @@ public final class DeclaredTableCommand extends Subcommand {
       waiting.prepare();
       try (Cluster cluster = connect();
           var planner = new QueryPlanner(new DuckDbDatabase(DuckDbLibrary.load()))) {
-        Optional<JobStatus> submitted;
-        try (var watch = new JobWatch(terminal())) {
-          for (long earlier : job.getAfterList()) {
-            var _ = cluster.jobs().await(cluster.jobs().status(earlier), watch);
-          }
-          submitted = cluster.statements().compact(planner, table, part, job.build(), watch);
-        }
+        Optional<JobStatus> submitted =
+            Statements.run(
+                terminal(),
+                cluster.jobs(),
+                job.build(),
+                watch -> cluster.statements().compact(planner, table, part, job.build(), watch));
         if (submitted.isEmpty()) {
           terminal().message("no part of " + table + " within that share has enough to gain");
           return ExitStatus.DONE;
         }
         return waiting.follow(terminal(), cluster.jobs(), submitted.get(), options.detaches(), "");
-      } catch (RefusedStatementException e) {
-        throw new IOException(e.getMessage(), e);
       }
     }
   }

@@ -17,7 +17,6 @@ import org.deskfarm.core.store.state.Spellings;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.sql.plan.QueryPlanner;
-import org.deskfarm.sql.plan.RefusedStatementException;
 import org.deskfarm.sql.run.DuckDbDatabase;
 import org.deskfarm.sql.run.DuckDbLibrary;
 import org.jspecify.annotations.Nullable;
@@ -69,24 +68,25 @@ final class EraseCommand extends Subcommand implements Callable<Integer> {
         "an erasure is several jobs, and can be repeated; it takes no --replace, --detach or"
             + " --token");
     try (Cluster cluster = connect();
-        var planner = new QueryPlanner(new DuckDbDatabase(DuckDbLibrary.load()));
-        var watch = new JobWatch(terminal())) {
-      for (long earlier : job.getAfterList()) {
-        var _ = cluster.jobs().await(cluster.jobs().status(earlier), watch);
-      }
-      var tally = new Tally();
-      cluster
-          .statements()
-          .eraser(planner, table, job.build(), watch)
-          .erase(keys, keepIn, release, tally);
-      terminal().result(tally.rows);
-      if (cluster.names().erasures(table).getRemaindersCount() > 0) {
-        terminal().message("`deskfarm table erasures " + table + "` says where they may remain");
-      }
-      return tally.passedOver ? ExitStatus.FAILED : ExitStatus.DONE;
-    } catch (RefusedStatementException e) {
-      throw new IOException(e.getMessage(), e);
+        var planner = new QueryPlanner(new DuckDbDatabase(DuckDbLibrary.load()))) {
+      return Statements.run(
+          terminal(),
+          cluster.jobs(),
+          job.build(),
+          watch -> erase(cluster, planner, job.build(), watch));
     }
+  }
+
+  private int erase(Cluster cluster, QueryPlanner planner, SubmitJob job, JobWatch watch)
+      throws IOException, InterruptedException {
+    var tally = new Tally();
+    cluster.statements().eraser(planner, table, job, watch).erase(keys, keepIn, release, tally);
+    boolean remain = cluster.names().erasures(table).getRemaindersCount() > 0;
+    terminal().result(tally.rows);
+    if (remain) {
+      terminal().message("`deskfarm table erasures " + table + "` says where they may remain");
+    }
+    return tally.passedOver ? ExitStatus.FAILED : ExitStatus.DONE;
   }
 
   private final class Tally implements Eraser.Listener {

@@ -234,7 +234,7 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
         JobStatus waits = cluster.queries().submitUnplanned(planner.get(), statement, job);
         return waiting.follow(terminal(), cluster.jobs(), waits, true, "");
       }
-      awaitEarlier(cluster, job, watch);
+      Statements.awaitEarlier(terminal(), cluster.jobs(), job, watch);
       if (changes) {
         Optional<JobStatus> change =
             cluster.statements().submit(planner.get(), statement, job, watch);
@@ -272,23 +272,6 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
       }
     }
     return false;
-  }
-
-  /** The plan depends on the columns that those jobs write. */
-  private void awaitEarlier(Cluster cluster, SubmitJob job, JobWatch watch)
-      throws IOException, InterruptedException {
-    for (long earlier : job.getAfterList()) {
-      JobStatus followed = cluster.jobs().status(earlier);
-      if (followed.getState() == JobState.RUNNING) {
-        terminal()
-            .message(
-                "waiting for job "
-                    + earlier
-                    + "; the query is submitted only when that has committed, so keep this"
-                    + " command running");
-      }
-      var _ = cluster.jobs().await(followed, watch);
-    }
   }
 
   private final class Printing implements Queries.AnswerSink {

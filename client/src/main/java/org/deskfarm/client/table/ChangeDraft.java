@@ -1,8 +1,7 @@
 package org.deskfarm.client.table;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Collections;
@@ -15,9 +14,9 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.get.NotATable;
+import org.deskfarm.client.get.ViewFound;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.engine.TaskException;
-import org.deskfarm.format.Digests;
 import org.deskfarm.format.declared.ChangeColumns;
 import org.deskfarm.format.schema.ChunkRuns;
 import org.deskfarm.format.wire.NamedFile;
@@ -27,6 +26,7 @@ import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TableChange;
 import org.deskfarm.format.wire.TypedColumn;
+import org.deskfarm.query.SqlText;
 import org.deskfarm.query.SqlTypes;
 import org.deskfarm.sql.change.ChangeQuery;
 import org.deskfarm.sql.change.ChangedTable;
@@ -111,16 +111,30 @@ final class ChangeDraft {
     if (reading.containsRead(view.path())) {
       throw new RefusedStatementException("The view " + view.path() + " would read itself.");
     }
-    var table =
-        new ChangedTable(view.path(), Definitions.of(view, reading.getProgram().getQuery()));
+    return view(new ChangedTable(
+            view.path(), Definitions.of(view, reading.getProgram().getQuery())))
+        .setReplace(view.replaces())
+        .build();
+  }
+
+  /** A change that leaves a table or a view as it is, and only spends its token. */
+  SubmitJob nothing(String path) throws IOException, InterruptedException {
+    try {
+      Insertion none = Insertion.of("FROM " + SqlText.identifier(path) + " WHERE false");
+      return change(open(path), none, TableChange.newBuilder(), _ -> false);
+    } catch (ViewFound found) {
+      var same = new ChangedTable(path, requireNonNull(found.definition));
+      return view(same).setReplace(true).build();
+    }
+  }
+
+  private SubmitJob.Builder view(ChangedTable table) throws IOException, InterruptedException {
     String none =
         "SELECT %s WHERE false"
             .formatted(
                 String.join(
                     ", ", Collections.nCopies(table.definition().getColumnsCount(), "NULL")));
-    return submit(table, Insertion.of(none), List.of(), ErasedKeys.NONE, TableChange.newBuilder())
-        .setReplace(view.replaces())
-        .build();
+    return submit(table, Insertion.of(none), List.of(), ErasedKeys.NONE, TableChange.newBuilder());
   }
 
   TableDescription filesOf(String path) throws IOException, InterruptedException {
@@ -242,8 +256,7 @@ final class ChangeDraft {
     QueryPlan.Builder plan = submit.getProgramBuilder().getQueryBuilder();
     plan.setChange(change.setDefinition(table.definition()).setKills(rows.kills()))
         .setStatement(TaskException.shortened(statement.text(), Queries.MOST_RECORDED_CHARACTERS))
-        .setStatementDigest(
-            ByteString.copyFrom(Digests.sha256().digest(statement.text().getBytes(UTF_8))));
+        .setStatementDigest(QueryPlanner.digest(statement.text()));
     requireTypes(table, plan.build());
     return submit;
   }

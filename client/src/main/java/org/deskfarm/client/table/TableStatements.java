@@ -12,11 +12,13 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Spellings;
 import org.deskfarm.format.wire.Entry;
+import org.deskfarm.format.wire.GivenToken;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.ListJobs;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TableChange;
+import org.deskfarm.format.wire.TableDrop;
 import org.deskfarm.query.Cutter;
 import org.deskfarm.sql.change.StatementReader;
 import org.deskfarm.sql.change.TableStatement;
@@ -29,6 +31,10 @@ public final class TableStatements {
   interface Planning {
     /** Null if there is nothing to do. */
     @Nullable SubmitJob plan(ChangeDraft draft) throws IOException, InterruptedException;
+  }
+
+  private interface Attempt {
+    Optional<JobStatus> make() throws IOException, InterruptedException;
   }
 
   private final Names names;
@@ -47,22 +53,61 @@ public final class TableStatements {
    * Waits for any other writer of the table, and then submits the change.
    *
    * @param job with no output
-   * @return empty if the statement needed no job, and is done
+   * @return empty if the statement needed no job, and is done. One whose token has acted before is
+   *     {@code repeated}
    * @throws RefusedStatementException with the reason
    */
   public Optional<JobStatus> submit(
       QueryPlanner planner, Queries.Statement statement, SubmitJob job, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
     TableStatement read = StatementReader.read(statement.text(), planner);
-    if (read instanceof TableStatement.Drop drop) {
-      drop(drop);
-      return Optional.empty();
-    }
-    return submit(
+    GivenToken token = token(read.path(), statement, job);
+    return inTurn(
         read.path(),
-        () -> new ChangeDraft(queries, planner, statement, job, watcher),
-        draft -> plan(read, draft),
+        () -> {
+          Optional<JobStatus> done = spent(token);
+          if (done.isPresent() && !read.dependsOnInput()) {
+            return done;
+          } else if (read instanceof TableStatement.Drop drop) {
+            drop(drop, token);
+            return Optional.empty();
+          }
+          var draft = new ChangeDraft(queries, planner, statement, job, watcher);
+          try {
+            return submit(plan(read, draft, !job.getToken().isEmpty()));
+          } catch (Refused | NotATable | RefusedStatementException unfit) {
+            if (done.isEmpty()
+                || (unfit instanceof Refused refused
+                    && refused.reason() != Refusal.Reason.NOT_FOUND)) {
+              throw unfit;
+            }
+            return unplannable(done.get(), unfit);
+          }
+        },
         watcher);
+  }
+
+  /** Input that is gone has nothing new to give. Any other flaw may be that of new input. */
+  private static Optional<JobStatus> unplannable(JobStatus done, Exception unfit) {
+    if (unfit instanceof Refused) {
+      return Optional.of(done);
+    }
+    throw new RefusedStatementException(
+        "Job %d has run this statement under that token, and it no longer fits its tables. Leave it out, or mend it and give it a new token.\n%s"
+            .formatted(done.getJob(), unfit.getMessage()));
+  }
+
+  private static GivenToken token(String path, Queries.Statement statement, SubmitJob job) {
+    return GivenToken.newBuilder()
+        .setTable(path)
+        .setToken(job.getToken())
+        .setStatementDigest(QueryPlanner.digest(statement.text()))
+        .setParametersDigest(QueryPlanner.digest(statement.parameters()))
+        .build();
+  }
+
+  private Optional<JobStatus> spent(GivenToken token) throws IOException, InterruptedException {
+    return token.getToken().isEmpty() ? Optional.empty() : jobs.findToken(token);
   }
 
   /**
@@ -77,6 +122,10 @@ public final class TableStatements {
     var statement =
         new Queries.Statement(
             "compact " + path, Map.of(), Cutter.usualLimits(job.getProgram().getMemoryBytes()));
+    Optional<JobStatus> done = spent(token(path, statement, job));
+    if (done.isPresent()) {
+      return done;
+    }
     return submit(
         path,
         () -> new ChangeDraft(queries, planner, statement, job, watcher),
@@ -87,11 +136,13 @@ public final class TableStatements {
         watcher);
   }
 
-  /** Each of its commits is a job like this one. */
+  /** Each of its commits is a job like this one. Any jobs that it follows must have committed. */
   public Eraser eraser(QueryPlanner planner, String path, SubmitJob job, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
     requireTable(path);
-    return new Eraser(names, this, jobs, path, drafts(planner, job, watcher), watcher);
+    // Its first commit leaves the table other than the jobs that it has followed did.
+    SubmitJob each = job.toBuilder().clearAfter().build();
+    return new Eraser(names, this, jobs, path, drafts(planner, each, watcher), watcher);
   }
 
   /** For changes that no statement spells, and which go by their job's name. */
@@ -128,14 +179,16 @@ public final class TableStatements {
     return Optional.ofNullable(
         plan(
             StatementReader.read(statement.text(), planner),
-            new ChangeDraft(queries, planner, statement, job, watcher)));
+            new ChangeDraft(queries, planner, statement, job, watcher),
+            !job.getToken().isEmpty()));
   }
 
-  private @Nullable SubmitJob plan(TableStatement statement, ChangeDraft draft)
+  private @Nullable SubmitJob plan(TableStatement statement, ChangeDraft draft, boolean hasToken)
       throws IOException, InterruptedException {
     return switch (statement) {
-      case TableStatement.Create create ->
-          create.ifAbsent() && isTable(create.path()) ? null : draft.create(create);
+      case TableStatement.Create create when create.ifAbsent() && isTable(create.path()) ->
+          hasToken ? draft.nothing(create.path()) : null;
+      case TableStatement.Create create -> draft.create(create);
       case TableStatement.Change change -> {
         requireTable(change.path());
         yield draft.change(
@@ -146,21 +199,34 @@ public final class TableStatements {
         if (old.filter(Entry::getView).isEmpty() && old.isPresent() && view.replaces()) {
           throw new NotATable(view.path() + " is no view, so a view can't replace it");
         }
-        yield view.ifAbsent() && old.filter(Entry::getView).isPresent() ? null : draft.create(view);
+        if (view.ifAbsent() && old.filter(Entry::getView).isPresent()) {
+          yield hasToken ? draft.nothing(view.path()) : null;
+        }
+        yield draft.create(view);
       }
       case TableStatement.Drop _ -> null;
     };
   }
 
-  /** It tries for as long as it is other writers who get in first. */
+  /** It waits its turn, as a statement does. */
   Optional<JobStatus> submit(
       String path, Supplier<ChangeDraft> drafts, Planning planning, Jobs.Watcher watcher)
+      throws IOException, InterruptedException {
+    return inTurn(path, () -> submit(planning.plan(drafts.get())), watcher);
+  }
+
+  private Optional<JobStatus> submit(@Nullable SubmitJob change)
+      throws IOException, InterruptedException {
+    return change == null ? Optional.empty() : Optional.of(jobs.submit(change));
+  }
+
+  /** It tries for as long as it is other writers who get in first. */
+  private Optional<JobStatus> inTurn(String path, Attempt attempt, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
     long lastWriter = 0;
     for (int tries = 1; ; tries++) {
       try {
-        SubmitJob change = planning.plan(drafts.get());
-        return change == null ? Optional.empty() : Optional.of(jobs.submit(change));
+        return attempt.make();
       } catch (Refused refused) {
         if (refused.reason() != Refusal.Reason.CHANGED) {
           throw refused;
@@ -192,18 +258,16 @@ public final class TableStatements {
     }
   }
 
-  private void drop(TableStatement.Drop drop) throws IOException, InterruptedException {
-    Optional<Entry> found = find(drop.path());
-    if (found.isEmpty() && !drop.ifPresent()) {
-      throw new NotATable(drop.path() + " does not exist");
-    } else if (found.isPresent()) {
-      if (!found.get().getTable() || drop.view() != found.get().getView()) {
-        throw new NotATable(
-            "%s is no %s; `deskfarm rm` removes anything"
-                .formatted(drop.path(), drop.view() ? "view" : "declared table"));
-      }
-      var _ = names.remove(found.get().getPath(), true, false);
+  private void drop(TableStatement.Drop drop, GivenToken token)
+      throws IOException, InterruptedException {
+    var asked = TableDrop.newBuilder().setView(drop.view()).setIfPresent(drop.ifPresent());
+    if (!token.getToken().isEmpty()) {
+      asked.setToken(token);
+    } else if (drop.ifPresent() && find(drop.path()).isEmpty()) {
+      // It needs no right to write there.
+      return;
     }
+    names.drop(drop.path(), asked.build());
   }
 
   /** What has just this name, which is no pattern. */

@@ -70,6 +70,11 @@ public final class TableNames {
     return "_loads-" + commit;
   }
 
+  /** Of a table's files of tokens, from 0. */
+  public static String tokens(int place, long commit) {
+    return "_tokens-" + padded(place, DIGITS) + "-" + commit;
+  }
+
   /**
    * The folders in which syncs stage a table's files start so. They are at the top, where any user
    * may write.

@@ -8,6 +8,15 @@ public sealed interface TableStatement {
   /** The path that it makes, changes or drops. */
   String path();
 
+  /** Whether other input could make it do something else, once it has acted. */
+  default boolean dependsOnInput() {
+    return switch (this) {
+      case Create create -> !create.ifAbsent;
+      case CreateView _, Drop _ -> false;
+      case Change _ -> true;
+    };
+  }
+
   /**
    * Makes a table.
    *

@@ -105,7 +105,7 @@ public final class QueryPlanner implements AutoCloseable {
     ParsedStatement parsed = parse(statement);
     QueryPlan.Builder plan = withTables(parsed, tables).setLimits(limits);
     plan.setStatementDigest(digest(statement));
-    plan.setParametersDigest(digest(QueryParameters.print(parameters)));
+    plan.setParametersDigest(digest(parameters));
     // It also holds the clock still, and its end drops the views.
     database.run("BEGIN");
     try {
@@ -294,7 +294,13 @@ public final class QueryPlanner implements AutoCloseable {
     return OperatorReader.read(trees().serialisedPlan(statement, true), plan);
   }
 
-  private static ByteString digest(String text) {
+  /** As a plan has it. */
+  public static ByteString digest(Map<String, PlanExpression> parameters) {
+    return digest(QueryParameters.print(parameters));
+  }
+
+  /** As a plan has it. */
+  public static ByteString digest(String text) {
     return ByteString.copyFrom(Digests.sha256().digest(text.getBytes(UTF_8)));
   }
 

@@ -75,6 +75,7 @@ public final class Admission {
   private final String release;
   private final JobStorage storage;
   private final JobMemoryLimit memory;
+  final StatementTokens statementTokens;
   private boolean memoryWanted;
   private @Nullable Refused lastForMemory;
 
@@ -83,6 +84,7 @@ public final class Admission {
     this.memory = memory;
     this.jobs = jobs;
     storage = jobs.storage();
+    statementTokens = new StatementTokens(jobs);
   }
 
   /**
@@ -100,12 +102,16 @@ public final class Admission {
       Selection fetched = storage.selection(user);
       typed.getReadMap().keySet().forEach(fetched::requireReadable);
       typed.getReadMap().forEach((name, version) -> checkUnchanged(name, version, user));
+      SubmitJob.Builder job = typed.toBuilder().setOutput(output).clearRead().clearInputReaders();
+      if (TableChanges.isChange(job) && !output.isEmpty()) {
+        statementTokens.complete(job, fetched.versions(), user);
+        Optional<Submission.Builder> repeated = statementTokens.repeated(job.build(), user);
+        if (repeated.isPresent()) {
+          return repeated.get();
+        }
+      }
       checkOutputsOfEarlier(typed, typed.getReadMap().keySet(), Long.MAX_VALUE);
-      Submission.Builder submission =
-          admit(
-              typed.toBuilder().setOutput(output).clearRead().clearInputReaders().build(),
-              user,
-              slots);
+      Submission.Builder submission = admit(job.build(), user, slots);
       if (!submission.hasJoins()) {
         (submission.hasDeferred()
                 ? submission.getDeferredBuilder()
@@ -212,7 +218,7 @@ public final class Admission {
     Selection.Input input = pending.awaitsAny() ? null : select(job, user, Long.MAX_VALUE);
     Admitted.Builder admitted = input == null ? defer(job) : choose(job, input);
     var submission = Submission.newBuilder().setJob(job).setCodeDigest(JobDigests.code(job));
-    if (!job.getToken().isEmpty()) {
+    if (!job.getToken().isEmpty() && !TableChanges.isChange(job)) {
       Optional<JobHistory> repeated =
           SubmitTokens.repeated(job, admitted.getFingerprint(), user, jobs, storage);
       if (repeated.isPresent()) {
@@ -221,6 +227,9 @@ public final class Admission {
     }
     if (jobs.running().size() + jobs.waiting().size() >= MAX_RUNNING) {
       throw new Refused(Reason.UNAVAILABLE, MAX_RUNNING + " jobs are running already");
+    }
+    if (TableChanges.writeOf(job) == TableWrite.MAKES_TABLE) {
+      storage.tables().checkTurn(job.getOutput(), user);
     }
     if (!onlyAnswers(job)) {
       admitted.setOutput(
@@ -392,15 +401,7 @@ public final class Admission {
 
   private void checkAfter(SubmitJob job) {
     within("jobs in --after", job.getAfterCount(), 0, MAX_RUNNING);
-    for (long id : job.getAfterList()) {
-      JobHistory earlier = jobs.history(id);
-      if (earlier.state() != JobState.RUNNING && earlier.state() != JobState.COMMITTED) {
-        throw new Refused(
-            Reason.INVALID,
-            "--after names job %d, which is %s and won't commit"
-                .formatted(id, JobStates.word(earlier.view())));
-      }
-    }
+    job.getAfterList().forEach(id -> JobStates.requireFollowable(jobs.history(id).view()));
   }
 
   /**

@@ -120,6 +120,16 @@ public final class JobLeader implements SessionManager.Listener {
         change(call, change.getJob(), record -> record.setPriority(allowed(change, call.caller())));
       }
       case BEGIN_DIRECT -> direct.begin(request.getBeginDirect(), call);
+      case FIND_TOKEN ->
+          call.read(
+              () -> {
+                var found = JobReply.newBuilder();
+                admission
+                    .statementTokens
+                    .find(request.getFindToken(), call.caller())
+                    .ifPresent(found::setStatus);
+                return reply(found);
+              });
       case WATCH -> watch(request.getWatch(), call);
       case LIST ->
           call.read(
@@ -141,7 +151,7 @@ public final class JobLeader implements SessionManager.Listener {
             .missed(call.caller().name(), request.getMissedRuns());
         call.answer(reply(JobReply.newBuilder()));
       }
-      case FIND_TOKEN, HOLD_WRITERS, KIND_NOT_SET ->
+      case HOLD_WRITERS, KIND_NOT_SET ->
           throw new Refused(Reason.INVALID, "the request is of an unknown kind");
     }
   }

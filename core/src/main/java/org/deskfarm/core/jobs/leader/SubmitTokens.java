@@ -10,6 +10,7 @@ import org.deskfarm.core.jobs.state.JobDigests;
 import org.deskfarm.core.jobs.state.JobHistory;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.store.state.JobStorage;
+import org.deskfarm.format.declared.TokenDigests;
 import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.QueryPlan;
@@ -18,7 +19,10 @@ import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.SubmitJob;
 import org.jspecify.annotations.Nullable;
 
-/** A token stands for one job on one frozen input, for as long as that job's output is in place. */
+/**
+ * A token stands for one job on one frozen input, for as long as that job's output is in place. See
+ * {@link StatementTokens} for a change to a table.
+ */
 final class SubmitTokens {
   private SubmitTokens() {}
 
@@ -27,11 +31,7 @@ final class SubmitTokens {
     QueryPlan plan = job.getProgram().getQuery();
     if (plan.hasChange()) {
       // Its own commit alters its input and its plan.
-      return JobDigests.sha256(
-          QueryPlan.newBuilder()
-              .setStatementDigest(plan.getStatementDigest())
-              .setParametersDigest(plan.getParametersDigest())
-              .build());
+      return TokenDigests.fingerprint(plan.getStatementDigest(), plan.getParametersDigest());
     }
     return JobDigests.sha256(essence(job).clearInputs().clearAfter().build(), input);
   }
@@ -92,15 +92,6 @@ final class SubmitTokens {
     for (JobHistory earlier : namesakes) {
       String output = earlier.status().getOutput();
       boolean running = earlier.state() == JobState.RUNNING;
-      if (TableChanges.altersTable(job) && (running || earlier.state() == JobState.COMMITTED)) {
-        // It is made once, however the table has changed since.
-        if (earlier.fingerprint().equals(fingerprint)) {
-          return Optional.of(earlier);
-        }
-        throw new Refused(
-            Reason.EXISTS,
-            "that token belongs to job " + earlier.id() + ", which is another statement");
-      }
       if (!running && !storage.holdsOutput(output, earlier.id())) {
         continue;
       }
@@ -140,7 +131,7 @@ final class SubmitTokens {
     return flaw == null && !storage.isReserved(output);
   }
 
-  private static @Nullable String flaw(JobHistory committed, JobStorage storage) {
+  static @Nullable String flaw(JobHistory committed, JobStorage storage) {
     if (!committed.doubtedPeer().isEmpty()) {
       return "may be the work of PC "
           + committed.doubtedPeer()

@@ -37,6 +37,10 @@ final class TableChanges {
         : TableWrite.CHANGES_TABLE;
   }
 
+  static boolean isChange(SubmitJobOrBuilder job) {
+    return job.getProgram().getQuery().hasChange();
+  }
+
   /** Whether its output is a table that stays in place. */
   static boolean altersTable(SubmitJobOrBuilder job) {
     return job.getProgram().getQuery().getChange().getBaseCommit() != 0;

@@ -121,9 +121,23 @@ final class ChangeOutput {
     }
     return tables.files(
         stage.spec.getOutput(),
-        change,
+        withSpentToken(),
         new TableCommits.Written(
             StageIds.shown(stage.id()), written, empty, sum(stage, TaskOutput::getBarredRows) > 0));
+  }
+
+  private TableChange withSpentToken() {
+    if (!change.hasToken()) {
+      return change;
+    }
+    var counts = QueryStatus.newBuilder();
+    countRows(stage, counts);
+    TableChange.Builder spent = change.toBuilder();
+    spent.getTokenBuilder().setJob(StageIds.shown(stage.id()));
+    if (counts.hasChangedRows()) {
+      spent.getTokenBuilder().setChangedRows(counts.getChangedRows());
+    }
+    return spent.build();
   }
 
   private Manifest withoutRows(List<TypedColumn> columns) {

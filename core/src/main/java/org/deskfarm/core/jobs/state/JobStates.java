@@ -34,4 +34,14 @@ public final class JobStates {
                 + "; submit it again";
     return new Refused(Reason.INVALID, "job " + job.getJob() + " can't be retried: " + why);
   }
+
+  /** Refuses a job that {@code --after} names, if it has ended without committing. */
+  public static void requireFollowable(JobStatusOrBuilder earlier) {
+    if (earlier.getState() != JobState.RUNNING && earlier.getState() != JobState.COMMITTED) {
+      throw new Refused(
+          Reason.INVALID,
+          "--after names job %d, which is %s and won't commit"
+              .formatted(earlier.getJob(), word(earlier)));
+    }
+  }
 }

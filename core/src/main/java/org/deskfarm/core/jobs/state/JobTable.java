@@ -116,6 +116,10 @@ public final class JobTable {
           .forEach(storage::releaseInput);
       return Reply.newBuilder();
     }
+    if (record.getSubmit().hasRepeats()) {
+      return Reply.newBuilder()
+          .setJob(JobReply.newBuilder().setStatus(record.getSubmit().getRepeats()));
+    }
     long id = record.hasSubmit() ? submit(record.getSubmit(), user, time) : record.getJob();
     JobHistory history = record.hasCancel() ? ownHistory(id, user) : history(StageIds.shown(id));
     if (record.hasResume() && suspended(id) == null) {

@@ -291,6 +291,10 @@ final class Decisions {
 
   private void resolve(Remove.Builder remove, Identity user) {
     remove.clearMatches();
+    if (remove.hasDrop()) {
+      remove.setPath(spelling(remove.getPath()));
+      return;
+    }
     String typed = Paths.tidyPattern(remove.getPath());
     if (catalogue.names.find(typed) != null
         || meansItself(typed)

@@ -26,6 +26,7 @@ import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.StoreFact;
@@ -213,12 +214,7 @@ public final class Catalogue implements JobStorage {
       case ABORT_PUT -> puts.abort(record.getAbortPut().getLease(), user);
       case DROP_CODE -> code.dropIfIdle(record.getDropCode());
       case MOVE -> changes.move(record.getMove(), user);
-      case REMOVE ->
-          tell(
-              reply,
-              LostMember.isMeant(record.getRemove(), names)
-                  ? new LostMember(this, record.getRemove(), user).giveUp()
-                  : changes.remove(record.getRemove(), user));
+      case REMOVE -> tell(reply, remove(record.getRemove(), user));
       case RESTORE -> changes.restore(record.getRestore(), user);
       case KEEP_SCHEMAS -> {
         names.keep(record.getKeepSchemas(), user);
@@ -258,6 +254,17 @@ public final class Catalogue implements JobStorage {
       case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that change");
     }
     return reply;
+  }
+
+  /** Returns a notice, which may be empty. */
+  private String remove(Remove remove, Identity user) {
+    if (remove.hasDrop()) {
+      new TableDrops(names, outputs.tables, changes).apply(remove.getPath(), remove.getDrop(), user);
+      return "";
+    }
+    return LostMember.isMeant(remove, names)
+        ? new LostMember(this, remove, user).giveUp()
+        : changes.remove(remove, user);
   }
 
   private static void tell(Reply.Builder reply, String notice) {

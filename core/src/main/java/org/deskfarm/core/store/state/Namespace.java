@@ -35,6 +35,7 @@ public final class Namespace {
   public final Quotas quotas = new Quotas();
   final UsageLedger usage;
   final Reservations reservations = new Reservations();
+  final SpentTokens tokens = new SpentTokens(this);
   final MissingParts missingParts = new MissingParts(this);
   private Inode root = Inode.folder(Inode.SHARED, 0);
   Namings namings = new Namings(null);
@@ -257,12 +258,13 @@ public final class Namespace {
 
   /** About how much of a seat's memory the tree, the trash and the snapshots take. */
   public long footprint() {
-    return root.footprint() + trash.footprint() + snapshots.footprint();
+    return root.footprint() + trash.footprint() + snapshots.footprint() + tokens.footprint();
   }
 
   void save(Snapshot.Writer out) {
     root.save("", namings.state(), out);
     reservations.save(out);
+    tokens.save(out);
     trash.save(out);
     groups.save(out);
     quotas.save(out);
@@ -289,6 +291,7 @@ public final class Namespace {
     root.named(null);
     usage.add(root);
     reservations.load(in);
+    tokens.load(in);
     trash.load(in);
     groups.load(in);
     quotas.load(in);

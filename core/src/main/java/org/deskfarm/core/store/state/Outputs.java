@@ -180,6 +180,9 @@ final class Outputs {
 
   void publish(String path, String submitter, OutputTree files, Preparation preparation) {
     Inode folder = draft(path, submitter, files, preparation).nodeAt(path);
+    if (TableFolder.is(folder)) {
+      names.tokens.forget(path);
+    }
     String ownerOfPlace = names.endReservation(path);
     var chunks = new LongArrayList();
     folder.files().forEach(file -> file.packed().forEachObject(chunks::add));

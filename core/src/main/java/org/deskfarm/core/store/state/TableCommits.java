@@ -23,6 +23,7 @@ import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.TableChange;
 import org.deskfarm.format.wire.TableLineage;
+import org.deskfarm.format.wire.TableToken;
 import org.deskfarm.format.wire.TableWrite;
 
 /**
@@ -52,9 +53,26 @@ public final class TableCommits {
 
   /** Whether the version that a change was planned on is at this path. */
   public boolean stands(String path, TableChange change) {
+    long commit = commitAt(path);
+    return (change.getBaseCommit() == 0 || commit == change.getBaseCommit())
+        && (!change.hasReplacedCommit() || commit == change.getReplacedCommit());
+  }
+
+  /** 0 if no table is there. */
+  public long commitAt(String path) {
     TableFolder table = TableFolder.of(names.findReadable(path));
-    return change.getBaseCommit() == 0
-        || (table != null && table.head().getCommit() == change.getBaseCommit());
+    return table == null ? 0 : table.head().getCommit();
+  }
+
+  public SpentTokens tokens() {
+    return names.tokens;
+  }
+
+  /** For the leader: a statement that makes a table waits for one that is making it. */
+  public void checkTurn(String path, Identity user) {
+    if (names.reservations.at(path).getTable() != TableWrite.NO_TABLE) {
+      checkWritable(path, user, TableWrite.MAKES_TABLE);
+    }
   }
 
   /** For the leader: refuses a change that doesn't fit the table, which the user may write to. */
@@ -100,7 +118,16 @@ public final class TableCommits {
   public List<NamedFile> files(String path, TableChange change, Written written) {
     TableFolder base =
         change.getBaseCommit() == 0 ? null : TableFolder.of(names.findReadable(path));
-    return TableRevision.files(base, change, written);
+    List<TableToken> inherited =
+        base == null ? names.tokens.handedOn(path, change.getInheritsTokens()) : List.of();
+    return TableRevision.files(
+        base,
+        change.toBuilder()
+            .clearEarlierTokens()
+            .addAllEarlierTokens(inherited)
+            .addAllEarlierTokens(change.getEarlierTokensList())
+            .build(),
+        written);
   }
 
   /** A writer who finds the table reserved is to wait, and then to plan again. */

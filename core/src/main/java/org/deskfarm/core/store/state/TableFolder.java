@@ -133,6 +133,7 @@ record TableFolder(Inode node, String headName) {
     names.addAll(sideFolders(head).keySet());
     head.getLoadCommitsList().stream().map(TableNames::loads).sorted().forEachOrdered(names::add);
     names.add(headName);
+    names.addAll(TokenLedger.names(head));
     for (PartRun run : head.getPartsList()) {
       for (int part = run.getFirst(); part < run.getFirst() + run.getCount(); part++) {
         names.add(TableNames.part(part, run.getCommit()));

@@ -94,6 +94,10 @@ final class TableRevision {
           TableNames.loads(revision.head.getCommit()),
           Manifest.newBuilder().setKey(empty.getKey()).setTable(loads));
     }
+    TokenLedger.revise(base, change, revision.head)
+        .forEach(
+            (name, tokens) ->
+                revision.add(name, Manifest.newBuilder().setKey(empty.getKey()).setTable(tokens)));
     revision.add(
         TableNames.head(revision.head.getCommit()),
         empty.toBuilder().setTable(TableFile.newBuilder().setHead(revision.head)));

@@ -109,7 +109,10 @@ public final class TreeWalk {
     }
   }
 
-  /** One that isn't whole comes without its head, so nothing takes its parts for rows. */
+  /**
+   * One that isn't whole comes without its head, so nothing takes its parts for rows. Only the
+   * leader reads tokens.
+   */
   private void addTable(String path, TableFolder table) {
     Map<String, Inode> members = table.whole();
     (members != null ? members : table.node().children())
@@ -118,7 +121,8 @@ public final class TreeWalk {
               if (child.isFolder()) {
                 String inside = Paths.join(path, name);
                 child.children().forEach((each, file) -> files.add(inside, each, file));
-              } else if (members != null || child.packed().inTable() != TableFile.KindCase.HEAD) {
+              } else if (child.packed().inTable() != TableFile.KindCase.TOKENS
+                  && (members != null || child.packed().inTable() != TableFile.KindCase.HEAD)) {
                 files.add(path, name, child);
               }
             });

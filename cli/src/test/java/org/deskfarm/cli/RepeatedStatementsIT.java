@@ -1,0 +1,163 @@
+package org.deskfarm.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A statement with a token acts once, and every kind of statement takes its turn alike. */
+final class RepeatedStatementsIT extends WithTwins {
+  private static final List<List<String>> STEPS =
+      List.of(
+          List.of("CREATE OR REPLACE TABLE @ AS SELECT # AS n"),
+          List.of("CREATE OR REPLACE TABLE @ AS SELECT n + 1 AS n FROM @"),
+          List.of("CREATE TABLE IF NOT EXISTS @ AS SELECT -# AS n"),
+          List.of("DROP TABLE IF EXISTS @", "DROP TABLE IF EXISTS @", "CREATE TABLE @ (n INTEGER)"),
+          List.of("DROP TABLE @", "CREATE TABLE IF NOT EXISTS @ (n INTEGER)"),
+          List.of("DELETE FROM @ WHERE n > 1000", "INSERT INTO @ VALUES (1000 + #)"),
+          List.of("INSERT INTO @ VALUES (#)", "UPDATE @ SET n = n * 2"));
+
+  /** Plain DuckDB runs the script once. Here it is cut off, undone and run again. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aScriptGivesOneRunsRowsHoweverOftenItBegins(int seed) throws Exception {
+    var random = new Random(seed);
+    String table = "/script" + seed + "/t";
+    String create = "CREATE TABLE '" + table + "' AS SELECT 1 AS n";
+    twins.plain.run(create);
+    twins.sql(create);
+    List<String> script = new ArrayList<>();
+    var steps = new ArrayList<>(STEPS);
+    Collections.shuffle(steps, random);
+    for (String step : steps.stream().limit(4).flatMap(List::stream).toList()) {
+      script.add(step.replace("@", "'" + table + "'").replace("#", "" + (2 + random.nextInt(90))));
+      twins.plain.run(script.getLast());
+    }
+    twins.ok(List.of("snapshot", "create", "/script" + seed, "before"));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      run(script.subList(0, 1 + random.nextInt(script.size())));
+      run(script);
+      twins.assertEqual("FROM '" + table + "'", false, List.of());
+      run(script);
+      twins.assertEqual("FROM '" + table + "'", false, List.of());
+      twins.ok(List.of("snapshot", "restore", "/script" + seed, "before"));
+    }
+  }
+
+  @Test
+  void soDoesOneThatDropsItsOwnInput() {
+    twins.sql("CREATE TABLE '/staged/all' (n INTEGER)");
+    List<String> script =
+        List.of(
+            "CREATE TABLE '/staged/new' (n INTEGER)",
+            "INSERT INTO '/staged/new' VALUES (1)",
+            "INSERT INTO '/staged/all' FROM '/staged/new'",
+            "DROP TABLE '/staged/new'");
+    run(script);
+    run(script);
+    assertThat(twins.sql("FROM '/staged/all'")).isEqualTo("n\n1\n");
+    assertThat(twins.refused("FROM '/staged/new'")).contains("does not exist");
+  }
+
+  @Test
+  void aRepeatSaysSoAndIsRefusedIfItsInputHasChanged() throws Exception {
+    twins.put("fixes", "SELECT 1 AS n");
+    twins.sql("CREATE TABLE '/fixed' (n INTEGER)");
+    String insert = "INSERT INTO '/fixed' FROM '/fixes'";
+    String job = twins.sql(insert, "--token=fix", "--detach").strip();
+    twins.sql("INSERT INTO '/fixed' VALUES (10)", "--after=" + job);
+
+    SqlTwins.Said again = twins.run(List.of("sql", insert, "--token=fix", "--after=" + job));
+    assertThat(again.out()).as(again.err()).isEqualTo("1\n");
+    assertThat(again.err()).contains("already", "job " + job).doesNotContain("committed");
+    twins.put("fixes", "SELECT 2 AS n");
+    assertThat(twins.refused(insert, "--token=fix")).contains("has changed", "new token");
+    twins.put("fixes", "SELECT 2 AS n, 3 AS m");
+    assertThat(twins.refused(insert, "--token=fix")).contains("new token");
+    assertThat(twins.refused("DROP TABLE '/fixed'", "--token=fix")).contains("another statement");
+    assertThat(twins.sql("SELECT sum(n) AS n FROM '/fixed'")).isEqualTo("n\n11\n");
+  }
+
+  @Test
+  void tokensGoWithTheRows() {
+    Runnable insert = () -> twins.sql("INSERT INTO '/rows' VALUES (1)", "--token=one");
+    for (String remake :
+        List.of("AS SELECT 0 AS n WHERE false", "CLUSTER BY n AS FROM '/rows'", "(n INTEGER)")) {
+      twins.sql("CREATE OR REPLACE TABLE '/rows' " + remake);
+      insert.run();
+      assertThat(twins.sql("FROM '/rows'")).as(remake).isEqualTo("n\n1\n");
+    }
+    twins.sql("DROP TABLE '/rows'", "--token=drop");
+    twins.ok(List.of("trash", "restore", "/rows"));
+    insert.run();
+    assertThat(twins.sql("FROM '/rows'")).isEqualTo("n\n1\n");
+
+    twins.sql("DROP TABLE '/rows'", "--token=drop");
+    twins.sql("CREATE TABLE '/rows' AS SELECT 2 AS n");
+    twins.sql("DROP TABLE '/rows'", "--token=drop");
+    insert.run();
+    assertThat(twins.sql("FROM '/rows' ORDER BY n")).isEqualTo("n\n1\n2\n");
+  }
+
+  @Test
+  void aDropFollowsOnlyAJobThatHasCommitted() {
+    twins.sql("CREATE TABLE '/kept' AS SELECT 'n/a' AS paid");
+    String copy =
+        twins.sql("CREATE TABLE '/copy' AS SELECT paid::INTEGER FROM '/kept'", "--detach").strip();
+    assertThat(twins.refused("DROP TABLE '/kept'", "--after=" + copy)).contains("won't commit");
+    assertThat(twins.sql("FROM '/kept'")).isEqualTo("paid\nn/a\n");
+  }
+
+  @Test
+  void aTableThatIsBeingReplacedStaysDroppedOrRemoved() throws Exception {
+    String replace = "CREATE OR REPLACE TABLE '/%s' CLUSTER BY n AS FROM '/%1$s'";
+    twins.sql("CREATE TABLE '/dropped' AS SELECT 1 AS n");
+    twins.sql("CREATE TABLE '/removed' AS SELECT 1 AS n");
+    twins.ok(List.of("admin", "policy", "paused=true"));
+    String first;
+    String second;
+    Deskfarm drop;
+    try {
+      Farm.eventually(
+          "no PC has slots",
+          () ->
+              farm.status().getPeersList().stream()
+                  .allMatch(peer -> peer.getInfo().getSlots() == 0));
+      first = twins.sql(replace.formatted("dropped"), "--detach").strip();
+      second = twins.sql(replace.formatted("removed"), "--detach").strip();
+      twins.ok(List.of("rm", "-r", "/removed"));
+      drop = begin("sql", "DROP TABLE '/dropped'");
+      Farm.eventually(
+          "the DROP is refused its turn, or done",
+          () -> twins.ok(List.of("admin", "changes")).contains("remove /dropped"));
+    } finally {
+      twins.ok(List.of("admin", "policy", "paused="));
+    }
+    drop.await().expect(0);
+    twins.ok(List.of("job", "wait", first));
+    assertThat(twins.run(List.of("job", "wait", second)).err()).contains("moved or removed");
+    assertThat(twins.refused("FROM '/dropped'")).contains("does not exist");
+    assertThat(twins.refused("FROM '/removed'")).contains("does not exist");
+  }
+
+  @Test
+  void anErasureThatFollowsAChangeReachesTheSnapshots() throws Exception {
+    twins.sql("CREATE TABLE '/people' CLUSTER BY name AS SELECT 'Quill' AS name");
+    twins.sql("SELECT 'Quill' AS name", "--output=/request");
+    twins.ok(List.of("snapshot", "create", "/people", "q4"));
+    String job = twins.sql("INSERT INTO '/people' VALUES ('Other')", "--detach").strip();
+    twins.ok(List.of("table", "erase", "/people", "--keys=/request", "--after=" + job));
+    assertThat(twins.sql("FROM '/people@q4'")).isEqualTo("name\n");
+  }
+
+  private void run(List<String> script) {
+    IntStream.range(0, script.size())
+        .forEach(step -> twins.sql(script.get(step), "--token=" + step + script.get(step)));
+  }
+}
