@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.jobs.JobText;
-import org.deskfarm.cli.jobs.JobWatch;
+import org.deskfarm.cli.sql.Statements;
 import org.deskfarm.cli.text.Causes;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.client.Cluster;
@@ -28,6 +28,7 @@ import org.deskfarm.client.sync.SyncTally;
 import org.deskfarm.client.sync.SyncUnit;
 import org.deskfarm.client.sync.TableSync;
 import org.deskfarm.client.table.TableLoader;
+import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.sql.plan.QueryPlanner;
 import org.deskfarm.sql.run.DuckDbDatabase;
@@ -178,15 +179,18 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
               + " is a table, so --delete, --whole-days, --types and --index don't apply. It has"
               + " its own types, and DELETE removes rows");
     }
-    try (var planner = new QueryPlanner(new DuckDbDatabase(DuckDbLibrary.load()));
-        var watch = new JobWatch(terminal())) {
-      TableLoader loader =
-          cluster
-              .statements()
-              .loader(planner, remote, Jobs.newSubmit("sync " + remote).build(), watch);
-      return new TableSync(
-              cluster.store(), cluster.names(), loader, from, remote, options, this::tell)
-          .run(reload, progress);
+    SubmitJob job = Jobs.newSubmit("sync " + remote).build();
+    try (var planner = new QueryPlanner(new DuckDbDatabase(DuckDbLibrary.load()))) {
+      return Statements.run(
+          terminal(),
+          cluster.jobs(),
+          job,
+          watch -> {
+            TableLoader loader = cluster.statements().loader(planner, remote, job, watch);
+            return new TableSync(
+                    cluster.store(), cluster.names(), loader, from, remote, options, this::tell)
+                .run(reload, progress);
+          });
     }
   }
 

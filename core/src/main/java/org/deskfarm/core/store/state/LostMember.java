@@ -151,6 +151,11 @@ final class LostMember {
           + " has forgotten which files one sync loaded, and the next would load them again. Take"
           + " those out of its source.";
     }
+    if (TokenLedger.leaveOut(member, head)) {
+      return tablePath
+          + " has forgotten the tokens of up to 100 statements, which would act again if they were"
+          + " repeated.";
+    }
     int part = TableNames.numberOfPart(member);
     head.clearParts().addAllParts(runs(each -> each != part));
     return file == null

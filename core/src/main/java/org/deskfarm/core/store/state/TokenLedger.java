@@ -22,12 +22,16 @@ final class TokenLedger {
   /** A commit writes the last file anew, unless that is full. */
   private static final int PER_FILE = 100;
 
+  /** In a head, it keeps the place of a file that has been given up. */
+  private static final long LOST = 0;
+
   private TokenLedger() {}
 
   /** In their order. */
   static List<String> names(TableHead head) {
     List<Long> commits = head.getTokenFiles().getCommitsList();
     return IntStream.range(0, commits.size())
+        .filter(place -> commits.get(place) != LOST)
         .mapToObj(place -> TableNames.tokens(place, commits.get(place)))
         .toList();
   }
@@ -50,7 +54,7 @@ final class TokenLedger {
     if (change.hasToken()) {
       tokens.add(change.getToken());
     }
-    if (base != null && !tokens.isEmpty() && !commits.isEmpty()) {
+    if (base != null && !tokens.isEmpty() && !commits.isEmpty() && commits.getLast() != LOST) {
       List<TableToken> last = in(base, names(base.head()).getLast());
       if (last.size() < PER_FILE) {
         tokens.addAll(0, last);
@@ -68,7 +72,19 @@ final class TokenLedger {
     return files;
   }
 
-  /** A table that lacks the file takes no change, and can only be replaced or dropped. */
+  /** Has a head do without a file. Returns false if that isn't one of these. */
+  static boolean leaveOut(String name, TableHead.Builder head) {
+    List<Long> commits = head.getTokenFiles().getCommitsList();
+    for (int place = 0; place < commits.size(); place++) {
+      if (name.equals(TableNames.tokens(place, commits.get(place)))) {
+        head.getTokenFilesBuilder().setCommits(place, LOST);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A table that lacks the file takes no change until that is given up. */
   private static List<TableToken> in(TableFolder table, String name) {
     Inode file = table.node().find(name);
     return file == null || file.isFolder()

@@ -39,6 +39,18 @@ final class SpentTokensTest {
   }
 
   @Test
+  void aTableCanDoWithoutAFileOfThemThatIsMissing() {
+    IntStream.range(0, 150).forEach(night -> commit(night == 0, "night " + night));
+    String lost = "/t/" + table().children().lastKey();
+    var _ = store.catalogue.names.detach(lost);
+    assertThat(store.notice("ann purge " + lost)).contains("forgotten the tokens");
+    commit(false, "later");
+
+    assertThat(requireNonNull(TableFolder.of(table())).whole()).hasSize(1 + 2);
+    assertThat(List.of("night 99", "later")).allMatch(token -> isSpent("ann", token));
+  }
+
+  @Test
   void aDropsTokenOutlastsARestartAndSparesWhatComesNext() {
     commit(true, "make");
     drop("ann", "/t", "drop");
@@ -84,7 +96,12 @@ final class SpentTokensTest {
 
   private void drop(String user, String path, String token) {
     var record = StoreRecord.newBuilder();
-    record.getRemoveBuilder().setPath(path).getDropBuilder().setIfPresent(true).setToken(given(token));
+    record
+        .getRemoveBuilder()
+        .setPath(path)
+        .getDropBuilder()
+        .setIfPresent(true)
+        .setToken(given(token));
     store.apply(TypedStore.user(user), record);
   }
 
@@ -99,9 +116,13 @@ final class SpentTokensTest {
             .setToken(TokenDigests.of("ann", given(token)).setJob(++job))
             .build();
     TableWrite write = makes ? TableWrite.MAKES_TABLE : TableWrite.CHANGES_TABLE;
-    catalogue.reserve(catalogue.planOutput("/t", ANN, true, write).toBuilder().setJob(job).build(), ANN);
+    catalogue.reserve(
+        catalogue.planOutput("/t", ANN, true, write).toBuilder().setJob(job).build(), ANN);
     var written = new TableCommits.Written(job, List.of(), Manifest.getDefaultInstance(), false);
     catalogue.publish(
-        "/t", "ann", catalogue.tables().files("/t", change, written), Preparation.getDefaultInstance());
+        "/t",
+        "ann",
+        catalogue.tables().files("/t", change, written),
+        Preparation.getDefaultInstance());
   }
 }
