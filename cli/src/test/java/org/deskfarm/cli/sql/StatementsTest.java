@@ -13,13 +13,15 @@ final class StatementsTest {
   /** Only a refusal that isn't midway is handed to the office's release. */
   @Test
   void aSwitchMidwayLetsTheCommandBeginAgain() {
-    var terminal = new Terminal(OutputStream.nullOutputStream(), OutputStream.nullOutputStream(), false);
+    var terminal =
+        new Terminal(OutputStream.nullOutputStream(), OutputStream.nullOutputStream(), false);
     Refusal atOnce = Refusal.newBuilder().setOfficeRelease("9.0.0").build();
     Statements.Work<Integer> switched =
         _ -> {
           throw new Refused(atOnce.toBuilder().setMidway(true).build());
         };
-    assertThatThrownBy(() -> Statements.run(terminal, null, SubmitJob.getDefaultInstance(), switched))
+    assertThatThrownBy(
+            () -> Statements.run(terminal, null, SubmitJob.getDefaultInstance(), switched))
         .matches(thrown -> ((Refused) thrown).toMessage().equals(atOnce));
   }
 }

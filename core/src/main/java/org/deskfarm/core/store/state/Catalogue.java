@@ -259,7 +259,8 @@ public final class Catalogue implements JobStorage {
   /** Returns a notice, which may be empty. */
   private String remove(Remove remove, Identity user) {
     if (remove.hasDrop()) {
-      new TableDrops(names, outputs.tables, changes).apply(remove.getPath(), remove.getDrop(), user);
+      new TableDrops(names, outputs.tables, changes)
+          .apply(remove.getPath(), remove.getDrop(), user);
       return "";
     }
     return LostMember.isMeant(remove, names)
