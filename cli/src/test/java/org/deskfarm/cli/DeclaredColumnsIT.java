@@ -51,6 +51,30 @@ final class DeclaredColumnsIT extends InOwnFolders {
     assertAnswer(SUM, "1,10");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "put;2026-01-02/leeds.csv;id,amount;id,paid",
+        "sync;2026-01-02/leeds.csv;id,amount;id,paid",
+        "sync;2026-01-02/york.csv;id,paid_amount;id,paid",
+        "sync;2026-01-02/york.csv;id,line,amount;id,line,paid"
+      })
+  void soIsOneFileOfADay(String command, String name, String bad, String good) throws Exception {
+    String row = "\n1" + ",1".repeat(good.split(",", -1).length - 1) + "\n";
+    file("src/2026-01-01/derby.csv", good + row);
+    file("src/2026-01-01/leeds.csv", good + row);
+    if (command.equals("sync")) {
+      load(command);
+    }
+    file("src/2026-01-02/derby.csv", good + row);
+    file("src/" + name, bad + row);
+    assertThatThrownBy(() -> load(command)).hasMessageContaining(name + " lacks the column paid");
+    file("src/" + name, good + row);
+    load(command);
+    assertAnswer(SUM, "4,4");
+  }
+
   @Test
   void otherTablesOfADayEmptyDaysAndCorrectionsOfOldFilesMayLackIt() throws Exception {
     file("src/agents.csv", "id,name\n7,Ann\n");

@@ -83,10 +83,16 @@ final class TableUpkeepIT extends WithTwins {
     twins.sql("CREATE TABLE '/twice' (id BIGINT)");
     write("days/2026-05-01/a.csv", "id\n1\n");
     farm.ok("sync", "days", "/twice", "--settle=0s");
-    assertThat(farm.refused("sync", "days/2026-05-01", "/twice", "--settle=0s"))
+    write("copied/a.csv", "id\n1\n");
+    assertThat(farm.refused("sync", "copied", "/twice", "--settle=0s")).contains("may repeat");
+    Files.delete(folder.resolve("copied/a.csv"));
+    write("copied/b.csv", "id\n1\n");
+    assertThat(farm.refused("sync", "copied", "/twice", "--settle=0s"))
         .contains("has just the bytes of");
+    farm.ok("sync", "days/2026-05-01", "/twice", "--settle=0s");
+    assertThat(twins.sql("FROM '/twice'")).isEqualTo("id\n1\n");
 
-    twins.sql("CREATE OR REPLACE TABLE '/twice' AS FROM '/twice'");
+    twins.sql("CREATE OR REPLACE TABLE '/twice' AS SELECT 1 AS id");
     assertThat(farm.refused("sync", "days", "/twice", "--settle=0s")).contains("may repeat");
     assertThat(twins.sql("FROM '/twice'")).isEqualTo("id\n1\n");
   }

@@ -156,6 +156,9 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
       tally.lostOptions.forEach(
           (lost, names) -> names.forEach(name -> terminal().message(name + " has lost " + lost)));
       tally.skippedLinks.forEach(link -> terminal().message("skipped the link " + link));
+      if (!tally.leftOut.isEmpty()) {
+        terminal().message(GetCommand.leftOut(tally.leftOut));
+      }
       StoringOptions.tell(terminal(), tally.emptyRows);
       terminal()
           .message(

@@ -1,5 +1,7 @@
 package org.deskfarm.client.put;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -25,7 +27,7 @@ import org.deskfarm.format.wire.TypedColumn;
 /**
  * Looks for the columns that the options of a put or a sync name. A name that no file has is a
  * slip. A day may lack one of {@code --types} only if no earlier day has it, since a column that
- * the source has renamed would be NULL from then on.
+ * the source has renamed would be NULL from then on. Nor may one file of a day lose it.
  */
 public final class DeclaredColumns {
   private final PutReadings readings;
@@ -41,6 +43,11 @@ public final class DeclaredColumns {
   private final Map<String, String> firstDated = new HashMap<>();
 
   private final Map<String, String> undated = new HashMap<>();
+
+  private final OddHeaders headers = new OddHeaders();
+
+  /** Those of the files to be stored that lack any declared column, with the columns they have. */
+  private final Map<SourceFile, Set<String>> partial = new LinkedHashMap<>();
 
   private static final class Day {
     final List<SourceFile> files = new ArrayList<>();
@@ -69,11 +76,25 @@ public final class DeclaredColumns {
       day.columns.addAll(columns);
       typesOf(file).forEach(type -> day.declared.put(keyOf(type), type.getName()));
       addOther(path, header);
+      Set<String> own = headers.add(path, columns);
+      if (!typesOf(file).stream().map(DeclaredColumns::keyOf).allMatch(own::contains)) {
+        partial.put(file, own);
+      }
     }
   }
 
-  /** Notes that of a file which is in the folder already. */
-  public synchronized void addOther(String path, List<String> header) {
+  /** Whether the folder's other files can matter to {@link #lackingAlone}. */
+  synchronized boolean anyLacks() {
+    return !partial.isEmpty();
+  }
+
+  /** Notes the header of a file which is in the folder already. */
+  public synchronized void addStored(String path, List<String> header) {
+    addOther(path, header);
+    var _ = headers.add(path, ColumnNames.withoutLayout(header));
+  }
+
+  private void addOther(String path, List<String> header) {
     int day = Days.of(path);
     for (String column : ColumnNames.withoutLayout(header)) {
       (day == Days.UNDATED ? undated : firstDated)
@@ -134,6 +155,26 @@ public final class DeclaredColumns {
                     day.files.forEach(file -> found.putIfAbsent(file, lacks(file, name, earlier)));
                   }
                 }));
+    return found;
+  }
+
+  /** The same for the files that have lost one, though others of their day have it. */
+  synchronized Map<SourceFile, String> lackingAlone() {
+    Map<SourceFile, String> found = new LinkedHashMap<>();
+    partial.forEach(
+        (file, own) -> {
+          Set<String> declared =
+              typesOf(file).stream().map(DeclaredColumns::keyOf).collect(toSet());
+          for (TypedColumn type : typesOf(file)) {
+            String witness =
+                own.contains(keyOf(type))
+                    ? null
+                    : headers.witness(pathOf(file), own, keyOf(type), declared);
+            if (witness != null) {
+              found.putIfAbsent(file, lacks(file, type.getName(), witness));
+            }
+          }
+        });
     return found;
   }
 

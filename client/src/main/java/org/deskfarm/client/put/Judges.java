@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.deskfarm.client.Crew;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.engine.TaskException;
@@ -180,7 +181,7 @@ final class Judges implements AutoCloseable {
     // A put stores any bytes, unless it has said what they are.
     if (reading.getTypesCount() > 0 && Paths.names(name).stream().allMatch(InputNames::isInput)) {
       String problem =
-          schema.columns().getParquet()
+          schema.columns().getParquet() && !options.readings().forTable
               ? nameOf(file) + " is a Parquet file, which has types of its own; leave off --types"
               : schema.problem();
       if (problem != null) {
@@ -194,12 +195,10 @@ final class Judges implements AutoCloseable {
     requireNoRefusal();
     columns[file] = distinct.computeIfAbsent(schema.storedColumns(), stored -> stored);
     summaries[file] = schema.summary();
-    if (source.merging == null) {
-      declared.add(
-          source.files.get(file),
-          schema.columns().getColumnsList().stream().map(TypedColumn::getName).toList(),
-          schema.summary().getRows() > 0);
-    }
+    declared.add(
+        source.files.get(file),
+        schema.columns().getColumnsList().stream().map(TypedColumn::getName).toList(),
+        schema.summary().getRows() > 0);
     // A letter or a log has blank lines too, but no sure header.
     emptyRows[file] = columns[file].isEmpty() ? 0 : schema.emptyRows();
   }
@@ -252,10 +251,17 @@ final class Judges implements AutoCloseable {
     crew.finish();
     if (source.merging == null && !distinct.isEmpty()) {
       declared.requireFound();
-      Optional<String> lack = declared.lacking().values().stream().findFirst();
+      Optional<String> lack =
+          Stream.of(declared.lacking(), declared.lackingAlone())
+              .flatMap(files -> files.values().stream())
+              .findFirst();
       if (lack.isPresent()) {
         throw new IOException(lack.get() + ". Nothing was stored");
       }
+    } else if (source.merging != null && declared.anyLacks()) {
+      Merging merging = source.merging;
+      merging.showStored(declared);
+      declared.lackingAlone().forEach((file, why) -> merging.failed(file, new IOException(why)));
     }
   }
 

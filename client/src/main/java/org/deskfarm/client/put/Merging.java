@@ -18,6 +18,9 @@ public interface Merging {
 
   void failed(SourceFile file, IOException why);
 
+  /** Adds the headers of the files that the folder has already. */
+  void showStored(DeclaredColumns columns) throws IOException, InterruptedException;
+
   /** What the file's judge saw of its end. */
   void ended(SourceFile file, Ending ending);
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.deskfarm.client.get.ReadingNote;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.text.OptionMerge;
@@ -14,6 +15,7 @@ import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.format.wire.TypedColumn;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,17 +45,47 @@ public final class PutReadings {
     this(given, earlier, false);
   }
 
-  /**
-   * For files that are on their way into a table, which sees for itself that each has its columns.
-   */
-  public static PutReadings forTable(TextOptions given) {
-    return new PutReadings(given, Earlier.DROP, true);
-  }
-
   private PutReadings(@Nullable TextOptions given, Earlier earlier, boolean forTable) {
     this.forTable = forTable;
     this.given = given;
     this.earlier = earlier;
+  }
+
+  /**
+   * These, for files that are on their way into a table with such columns. It sees for itself that
+   * each has them.
+   */
+  public PutReadings forTable(List<TypedColumn> types) {
+    UnaryOperator<TextOptions> typed =
+        own ->
+            own.toBuilder()
+                .clearTypes()
+                .addAllTypes(types)
+                .setHasHeader(own.getColumnsCount() == 0 && !own.hasOutput())
+                .build();
+    var readings = new PutReadings(typed.apply(givenOrNone()), Earlier.DROP, true);
+    Map<TextOptions, TextOptions> shared = new HashMap<>();
+    kept.forEach((name, own) -> readings.kept.put(name, shared.computeIfAbsent(own, typed)));
+    return readings;
+  }
+
+  /** Those of a file's options that decide its rows in a table, and not just whether it is read. */
+  public TextOptions decidingRows(String name) {
+    return decidingRows(kept.getOrDefault(name, givenOrNone())).toBuilder().clearTypes().build();
+  }
+
+  /** Whether a file that was loaded with those needn't be loaded again. */
+  public boolean giveRowsOf(TextOptions loaded) {
+    return !(givenOrNone().getHasHeader() && loaded.getColumnsCount() > 0)
+        && new PutReadings(decidingRows(givenOrNone()), earlier).areMetBy(loaded);
+  }
+
+  private static TextOptions decidingRows(TextOptions all) {
+    return all.toBuilder().clearAllowed().clearHasHeader().clearShortRows().build();
+  }
+
+  private TextOptions givenOrNone() {
+    return given == null ? TextOptions.getDefaultInstance() : given;
   }
 
   /** By the file's name within the put. */
@@ -188,7 +220,7 @@ public final class PutReadings {
 
   /** Without those whose loss can only cause a refusal, and what a job found out by itself. */
   private TextOptions notGiven(TextOptions before) {
-    TextOptions.Builder rest = before.toBuilder().clearAllowed().clearHasHeader().clearShortRows();
+    TextOptions.Builder rest = decidingRows(before).toBuilder();
     if (before.hasOutput()) {
       rest.clearDelimiter().clearQuoting();
     }

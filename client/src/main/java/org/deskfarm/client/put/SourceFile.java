@@ -50,6 +50,11 @@ public interface SourceFile {
       return false;
     }
 
+    /** When it was last written, in nanoseconds; or 0 if a move wouldn't keep that. */
+    default long writtenNanos() {
+      return 0;
+    }
+
     Rereadable named(String name);
 
     /** Whether opening it takes a round trip, so that many are best opened at once. */
@@ -92,9 +97,12 @@ public interface SourceFile {
     /** SFTP and FAT keep no time of change, and give the modification time, in seconds, for it. */
     @Override
     public boolean mayChangeUnseen() {
-      String modified = times.substring(0, times.indexOf(' '));
-      return (modified.endsWith("000000000") || modified.equals("0"))
-          && times.endsWith(" " + modified);
+      return writtenNanos() % 1_000_000_000 == 0 && times.endsWith(" " + writtenNanos());
+    }
+
+    @Override
+    public long writtenNanos() {
+      return Long.parseLong(times.substring(0, times.indexOf(' ')));
     }
 
     @Override

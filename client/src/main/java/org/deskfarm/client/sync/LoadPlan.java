@@ -1,23 +1,27 @@
 package org.deskfarm.client.sync;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.security.DigestInputStream;
-import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.deskfarm.client.put.PutReadings;
 import org.deskfarm.client.put.SourceFile;
-import org.deskfarm.core.store.state.Days;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Spellings;
 import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.LoadedFile;
+import org.deskfarm.format.wire.OpenedFiles;
+import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
 
 /** How a source differs from what a table has loaded, day by day. */
@@ -27,53 +31,79 @@ final class LoadPlan {
     /** New, or to be loaded again. */
     final List<SourceFile.Rereadable> due = new ArrayList<>();
 
-    /** They have only been touched. */
+    /** The table has their rows, and is only to note them anew. */
     final List<SourceFile.Rereadable> touched = new ArrayList<>();
 
     final List<IOException> faults = new ArrayList<>();
   }
 
   final NavigableMap<String, Step> steps = new TreeMap<>();
+  final Forerunners forerunners;
+
+  /** How the due files are to be read. */
+  final PutReadings readings;
+
   long unchanged;
 
   private final String table;
-  private final Map<String, LoadedFile> loaded;
   private final SyncOptions options;
   private final boolean reloads;
-  private final Map<String, Long> digests = new HashMap<>();
+  private final String top;
+  private final FileDigests digests = new FileDigests();
 
-  /** What was loaded, and the source no longer has: by size, and by day. */
-  private final Map<Long, List<LoadedFile>> lackedBySize = new HashMap<>();
+  /** What the table has loaded of the source's files, by their composed names there. */
+  private final Map<String, LoadedFile> earlier = new HashMap<>();
 
-  private final Map<Integer, LoadedFile> lackedByDay = new HashMap<>();
-
+  /**
+   * @param top the source's whole path, with a slash at its end
+   */
   LoadPlan(
       String table,
       Map<String, LoadedFile> loaded,
+      String top,
       SourceListing listing,
       SyncOptions options,
-      boolean reloads) {
+      boolean reloads)
+      throws IOException {
     this.table = table;
-    this.loaded = loaded;
+    this.top = top;
     this.options = options;
     this.reloads = reloads;
+    List<String> names =
+        Stream.concat(
+                listing.files.stream().map(SourceFile::name), listing.faults.keySet().stream())
+            .map(Spellings::composed)
+            .toList();
     Map<String, LoadedFile> lacked = new TreeMap<>(loaded);
-    listing.files.forEach(file -> lacked.remove(Spellings.composed(file.name())));
-    listing.faults.keySet().forEach(name -> lacked.remove(Spellings.composed(name)));
-    for (LoadedFile file : lacked.values()) {
-      lackedBySize.computeIfAbsent(file.getSize(), _ -> new ArrayList<>()).add(file);
-      lackedByDay.putIfAbsent(Days.of(file.getName()), file);
-    }
+    Map<Long, LoadedFile> byPlace = new HashMap<>();
+    loaded.values().forEach(file -> byPlace.put(file.getPlace(), file));
+    // A file that was synced from another folder, above or below this one, has another name.
+    names.forEach(name -> claim(name, byPlace.get(placeOf(name)), lacked));
+    names.forEach(name -> claim(name, loaded.get(name), lacked));
+    forerunners = new Forerunners(loaded.values(), lacked.values(), top, options, digests);
+
+    Map<String, IOException> logs = listing.logsOfTables(top);
+    Set<String> seen = new HashSet<>();
     for (SourceFile.Rereadable file : listing.files) {
       if (SyncPlan.isData(file.name()) && options.part().has(keyOf(file.name()))) {
         Step step = steps.computeIfAbsent(keyOf(file.name()), _ -> new Step());
+        String name = Spellings.composed(file.name());
         try {
+          requireNoLogAbove(file.name(), logs);
+          if (!seen.add(name)) {
+            throw new IOException(file.origin() + " can't be loaded: " + SyncPlan.RESPELLED);
+          } else if (loaded.containsKey(name) && !earlier.containsKey(name)) {
+            throw new IOException(
+                "%s has the name under which %s has loaded another of the source's files; rename it"
+                    .formatted(file.origin(), table));
+          }
           add(file, step);
         } catch (IOException fault) {
           step.faults.add(fault);
         }
       }
     }
+    readings = settledReadings();
   }
 
   String keyOf(String name) {
@@ -81,79 +111,123 @@ final class LoadPlan {
   }
 
   @Nullable LoadedFile earlier(String name) {
-    return loaded.get(Spellings.composed(name));
+    return earlier.get(Spellings.composed(name));
   }
 
-  /** What the table is to note of it. It may have to be read for that. */
+  List<SourceFile.Rereadable> dueOf(Collection<String> keys) {
+    return keys.stream().flatMap(key -> requireNonNull(steps.get(key)).due.stream()).toList();
+  }
+
+  /** What the table is to note of a due file. It is read for that. */
   LoadedFile entry(SourceFile.Rereadable file) throws IOException {
-    return LoadedFile.newBuilder()
-        .setName(Spellings.composed(file.name()))
+    LoadedFile old = earlier(file.name());
+    return stamped(
+        file,
+        LoadedFile.newBuilder()
+            .setName(old == null ? Spellings.composed(file.name()) : old.getName())
+            .setDigest(digests.of(file))
+            .setSize(file.size())
+            .setOptions(readings.decidingRows(file.name()).toByteString()));
+  }
+
+  /** The same for a touched one. If its options weren't noted, they are taken to be today's. */
+  LoadedFile renewed(SourceFile.Rereadable file) {
+    LoadedFile.Builder old = requireNonNull(earlier(file.name())).toBuilder();
+    if (!old.hasOptions()) {
+      old.setOptions(options.put().readings().decidingRows(file.name()).toByteString());
+    }
+    return stamped(file, old);
+  }
+
+  private LoadedFile stamped(SourceFile.Rereadable file, LoadedFile.Builder entry) {
+    return entry
         .setStamp(Digests.of(file.version()))
-        .setDigest(digest(file))
-        .setSize(file.size())
+        .setPlace(placeOf(file.name()))
+        .setModified(file.writtenNanos())
         .build();
   }
 
+  private long placeOf(String name) {
+    return Digests.of(Spellings.composed(top + name));
+  }
+
+  private void claim(String name, @Nullable LoadedFile file, Map<String, LoadedFile> lacked) {
+    if (file != null && !earlier.containsKey(name) && lacked.remove(file.getName()) != null) {
+      earlier.put(name, file);
+    }
+  }
+
+  private static void requireNoLogAbove(String name, Map<String, IOException> logs)
+      throws IOException {
+    for (String folder = name; !folder.isEmpty() && !logs.isEmpty(); ) {
+      folder = StoredFolder.parentOf(folder);
+      IOException objection = logs.get(folder);
+      if (objection != null) {
+        throw objection;
+      }
+    }
+  }
+
   private void add(SourceFile.Rereadable file, Step step) throws IOException {
-    LoadedFile earlier = earlier(file.name());
-    if (earlier == null) {
-      requireNoForerunner(file);
-      step.due.add(file);
-      return;
-    }
-    boolean stamped = earlier.getStamp() == Digests.of(file.version());
-    if ((stamped && !options.verify() && !file.mayChangeUnseen()) || hasBytesOf(file, earlier)) {
-      unchanged++;
-      if (!stamped) {
-        step.touched.add(file);
-      }
-    } else if (reloads) {
-      requireNoForerunner(file);
-      step.due.add(file);
-    } else {
-      throw new IOException(
-          "%s has changed since it was loaded into %s. --reload replaces its rows, and so discards any corrections to them"
-              .formatted(file.origin(), table));
-    }
-  }
-
-  /** Its rows may be in the table already, under a name that the source no longer has. */
-  private void requireNoForerunner(SourceFile.Rereadable file) throws IOException {
-    int day = Days.of(file.name());
-    for (LoadedFile old :
-        file.size() == 0
-            ? List.<LoadedFile>of()
-            : lackedBySize.getOrDefault(file.size(), List.of())) {
-      int oldDay = Days.of(old.getName());
-      if ((oldDay == day || oldDay == Days.UNDATED || day == Days.UNDATED)
-          && hasBytesOf(file, old)) {
-        throw new IOException(
-            "%s has just the bytes of %s, which was loaded and which the source now lacks. If it was renamed, give it that name again"
-                .formatted(file.origin(), old.getName()));
+    LoadedFile old = earlier(file.name());
+    if (old != null) {
+      boolean stamped = old.getStamp() == Digests.of(file.version());
+      boolean sameBytes =
+          (stamped && !options.verify() && !file.mayChangeUnseen()) || digests.match(file, old);
+      if (sameBytes
+          && (!old.hasOptions()
+              || options.put().readings().giveRowsOf(TextOptions.parseFrom(old.getOptions())))) {
+        unchanged++;
+        if (!stamped || !old.hasOptions()) {
+          step.touched.add(file);
+        }
+        return;
+      } else if (!reloads || old.getNumber() == 0) {
+        throw changed(file, old, sameBytes);
       }
     }
-    LoadedFile old = lackedByDay.get(day);
-    if (old != null && options.missing() != SyncOptions.Missing.KEEP_BOTH) {
-      throw new IOException(
-          "%s is new or changed, and may repeat the rows of %s, which was loaded and which the source now lacks. If it takes that file's place, give it that name and add --reload; if both count, add --keep-both"
-              .formatted(file.origin(), old.getName()));
-    }
+    forerunners.requireNoneInItsDay(file, old == null);
+    step.due.add(file);
   }
 
-  private boolean hasBytesOf(SourceFile.Rereadable file, LoadedFile old) throws IOException {
-    return old.getSize() == file.size() && old.getDigest() == digest(file);
+  private IOException changed(SourceFile.Rereadable file, LoadedFile old, boolean sameBytes) {
+    String what =
+        sameBytes
+            ? "%s was loaded into %s with other options. If these are only for new files, give"
+                + " --keep-options in their place from now on"
+            : "%s has changed since it was loaded into %s";
+    return new IOException(
+        what.formatted(file.origin(), table)
+            + (old.getNumber() == 0
+                ? ". The table has been made anew since, so --reload can't find its rows: DELETE"
+                    + " them, give the file another name, and sync with --keep-both"
+                : ". --reload replaces its rows, and so discards any corrections to them"));
   }
 
-  private long digest(SourceFile.Rereadable file) throws IOException {
-    Long known = digests.get(file.stamp());
-    if (known == null) {
-      MessageDigest sha256 = Digests.sha256();
-      try (InputStream bytes = new DigestInputStream(file.open(), sha256)) {
-        file.requireUnchanged(bytes.transferTo(OutputStream.nullOutputStream()));
+  /** As in a folder, a file follows the one that it replaces, or else the source's latest. */
+  private PutReadings settledReadings() throws IOException {
+    List<SourceFile.Rereadable> due = dueOf(steps.keySet());
+    Stream<Map.Entry<String, LoadedFile>> latest =
+        earlier.entrySet().stream()
+            .filter(each -> each.getValue().hasOptions())
+            .max(
+                Map.Entry.<String, LoadedFile>comparingByValue(
+                        Comparator.comparingLong(LoadedFile::getNumber))
+                    .thenComparing(Map.Entry.comparingByKey()))
+            .stream();
+    Set<String> models = new HashSet<>(latest.map(Map.Entry::getKey).toList());
+    due.forEach(file -> models.add(file.name()));
+    var opened = OpenedFiles.newBuilder().setBase(table);
+    for (String name : models) {
+      LoadedFile old = earlier(name);
+      if (old != null && old.hasOptions()) {
+        opened
+            .addFilesBuilder()
+            .setPath(Paths.join(table, name))
+            .getManifestBuilder()
+            .setReading(TextOptions.parseFrom(old.getOptions()));
       }
-      known = ByteBuffer.wrap(sha256.digest()).getLong();
-      digests.put(file.stamp(), known);
     }
-    return known;
+    return options.put().readings().settled(due, opened.build());
   }
 }

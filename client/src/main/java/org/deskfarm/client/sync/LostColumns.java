@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.deskfarm.client.Names;
 import org.deskfarm.client.put.DeclaredColumns;
@@ -16,6 +17,7 @@ import org.deskfarm.core.store.state.Days;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.TypedColumn;
 
 /** Shows {@link DeclaredColumns} a sync's days before any is sent, and marks the bad files. */
@@ -74,11 +76,17 @@ final class LostColumns {
         undated.stream()
             .map(file -> Paths.join(stored.path, file.name()))
             .collect(Collectors.toSet());
-    for (NamedFile file : names.outline(stored.path).getFilesList()) {
-      String path = file.getPath();
-      if (anyNew || Days.of(path) != Days.UNDATED || replaced.contains(path)) {
-        columns.addOther(
-            path,
+    addStored(
+        columns,
+        names.outline(stored.path),
+        path -> anyNew || Days.of(path) != Days.UNDATED || replaced.contains(path));
+  }
+
+  static void addStored(DeclaredColumns columns, OpenedFiles stored, Predicate<String> counts) {
+    for (NamedFile file : stored.getFilesList()) {
+      if (counts.test(file.getPath())) {
+        columns.addStored(
+            file.getPath(),
             ColumnTypes.unpack(file.getManifest().getColumns()).getColumnsList().stream()
                 .map(TypedColumn::getName)
                 .toList());

@@ -3,6 +3,7 @@ package org.deskfarm.client.sync;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,8 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.client.put.SourceFile;
+import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.format.text.InputNames;
 import org.jspecify.annotations.Nullable;
 
 /** What one look at a sync's source found. Names are relative to its top. */
@@ -45,6 +48,41 @@ public final class SourceListing {
     some.unseen.addAll(unseen);
     some.root = root;
     return some;
+  }
+
+  /** The files that may hold data, and that no reader of a folder would read. */
+  List<String> hidden() {
+    return files.stream()
+        .map(SourceFile::name)
+        .filter(name -> !SyncPlan.isData(name))
+        .filter(name -> Paths.names(name).stream().noneMatch(InputNames::isStray))
+        .toList();
+  }
+
+  /**
+   * By folder, why a reader of it would refuse its files: something there says that not all count.
+   */
+  Map<String, IOException> logsOfTables(String top) {
+    Map<String, List<String>> signs = new HashMap<>();
+    for (SourceFile file : files) {
+      List<String> names = Paths.names(file.name());
+      List<String> above = names.stream().takeWhile(InputNames::isInput).toList();
+      int below = names.size() - above.size();
+      if (below == 1 || (below > 1 && !InputNames.isStray(names.get(above.size())))) {
+        signs
+            .computeIfAbsent(String.join("/", above), _ -> new ArrayList<>())
+            .add(top + file.name());
+      }
+    }
+    Map<String, IOException> logs = new HashMap<>();
+    signs.forEach(
+        (folder, paths) -> {
+          String objection = InputNames.objectionToLeavingOut(paths);
+          if (objection != null) {
+            logs.put(folder, new IOException(objection));
+          }
+        });
+    return logs;
   }
 
   Set<String> allFolders() {

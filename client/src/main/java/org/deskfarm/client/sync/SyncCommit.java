@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.deskfarm.client.put.DeclaredColumns;
 import org.deskfarm.client.put.Merging;
 import org.deskfarm.client.put.SourceFile;
 import org.deskfarm.client.put.UploadBuffers;
@@ -69,6 +70,13 @@ final class SyncCommit implements Merging {
   @Override
   public void failed(SourceFile file, IOException why) {
     requireNonNull(stepOf.get(file)).faults.putIfAbsent(file.name(), why);
+  }
+
+  @Override
+  public void showStored(DeclaredColumns columns) throws IOException, InterruptedException {
+    if (!run.stored.files.isEmpty() || run.tally.stored > 0) {
+      LostColumns.addStored(columns, run.names.outline(run.stored.path), _ -> true);
+    }
   }
 
   @Override

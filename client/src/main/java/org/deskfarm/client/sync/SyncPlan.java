@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** How one listing of a source differs from the stored folder, as far as this PC's part goes. */
 final class SyncPlan {
+  static final String RESPELLED =
+      "another file has the same name, but for how its accents are written";
+
   /** By key, so the latest day comes last. */
   final NavigableMap<String, SyncStep> steps = new TreeMap<>();
 
@@ -76,9 +79,7 @@ final class SyncPlan {
     for (SourceFile.Rereadable found : listing.files) {
       SourceFile.Rereadable file = found.named(stored.spelling(found.name()));
       String objection =
-          composed.add(Spellings.composed(file.name()))
-              ? objection(file.name())
-              : "another file has the same name, but for how its accents are written";
+          composed.add(Spellings.composed(file.name())) ? objection(file.name()) : RESPELLED;
       if (objection == null) {
         files.put(file.name(), file);
       } else {

@@ -23,13 +23,13 @@ import org.deskfarm.transfer.Transfers;
 public final class SyncRun {
   final SyncSource source;
   final SyncOptions options;
+  final Names names;
   final StoredFolder stored;
   final SyncTally tally = new SyncTally();
   final UploadBuffers buffers = new UploadBuffers();
 
   private final Requests requests;
   private final Transfers transfers;
-  private final Names names;
   private final StoredTwins twins;
   private final SyncPlan plan;
   private final long listedAt;

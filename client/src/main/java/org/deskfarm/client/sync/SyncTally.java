@@ -27,6 +27,9 @@ public final class SyncTally {
   /** Those that it has left out, since their keys were erased. */
   public long barredRows;
 
+  /** The hidden files, which it hasn't loaded. */
+  public List<String> leftOut = List.of();
+
   public long unchanged;
   public long removed;
   public long faults;

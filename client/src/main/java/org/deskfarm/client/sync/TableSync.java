@@ -2,6 +2,7 @@ package org.deskfarm.client.sync;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.File;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -10,7 +11,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -18,11 +18,12 @@ import org.deskfarm.client.Names;
 import org.deskfarm.client.Progress;
 import org.deskfarm.client.Store;
 import org.deskfarm.client.get.NotATable;
-import org.deskfarm.client.put.PutReadings;
 import org.deskfarm.client.put.SourceFile;
+import org.deskfarm.client.table.Ledger;
 import org.deskfarm.client.table.TableLoader;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.core.store.state.Spellings;
 import org.deskfarm.format.Digests;
 import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.schema.ColumnTypes;
@@ -30,15 +31,14 @@ import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.QueryStatus;
 import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.format.wire.TableDefinition;
-import org.deskfarm.format.wire.TextOptions;
-import org.jspecify.annotations.Nullable;
+import org.deskfarm.format.wire.TypedColumn;
 
 /**
  * A sync into a declared table. An ordinary sync stages some days' new files, one commit moves
  * their rows into the table, and the staged files are purged. The table notes what it has loaded.
  */
 public final class TableSync {
-  /** A commit's list of its files travels in its job. */
+  /** A commit has no more than these, unless one day has. */
   private static final int MOST_FILES = 2_000;
 
   private static final long MOST_BYTES = 16_000_000_000L;
@@ -56,7 +56,7 @@ public final class TableSync {
   private final SyncTally tally = new SyncTally();
   private final Set<String> told = new HashSet<>();
 
-  private final TableLoader.Ledger ledger;
+  private final Ledger ledger;
   private final String stagingPrefix;
 
   private final String staging;
@@ -95,7 +95,7 @@ public final class TableSync {
       throws IOException, InterruptedException {
     SourceListing listing = source.list();
     SyncPlan.requireMarkers(source, listing, options);
-    var plan = new LoadPlan(table, ledger.loaded(), listing, options, reloads);
+    var plan = new LoadPlan(table, ledger.loaded(), topOf(listing), listing, options, reloads);
     if (ledger.head().getPartsCount() > 0
         && ledger.loaded().isEmpty()
         && options.missing() != SyncOptions.Missing.KEEP_BOTH) {
@@ -106,6 +106,7 @@ public final class TableSync {
     }
     tally.unchanged = plan.unchanged;
     tally.skippedLinks = listing.skippedLinks;
+    tally.leftOut = listing.hidden();
     listing.faults.forEach(
         (name, why) -> {
           if (options.part().has(plan.keyOf(name))) {
@@ -141,49 +142,55 @@ public final class TableSync {
     return tally;
   }
 
+  /** Its whole path, with a slash at its end. */
+  private String topOf(SourceListing listing) throws IOException {
+    String top =
+        listing.root == null
+            ? source.toString()
+            : listing.root.toRealPath().toString().replace(File.separatorChar, '/');
+    return top.endsWith("/") ? top : top + "/";
+  }
+
   private void load(LoadPlan plan, Set<String> keys, TableDefinition definition, Progress progress)
       throws IOException, InterruptedException {
     Map<String, StampedFile> staged = stage(plan, keys, definition, progress);
-    Map<String, String> misfits = staged.isEmpty() ? Map.of() : loader.misfits(staging, definition);
+    boolean explained = tally.faults > 0;
+    TableLoader.Fit fit = staged.isEmpty() ? TableLoader.Fit.NONE : loader.fit(staging, definition);
     List<List<TableLoader.Arriving>> days = new ArrayList<>();
     for (String key : keys) {
       LoadPlan.Step step = requireNonNull(plan.steps.get(key));
       List<TableLoader.Arriving> day = new ArrayList<>();
       for (SourceFile.Rereadable file : step.due) {
-        StampedFile copy = staged.remove(file.name());
-        String misfit = misfits.get(Paths.join(staging, file.name()));
-        if (misfit != null) {
-          tell(new IOException(misfit));
-        } else if (Stamp.on(copy, file) != null) {
-          arrive(plan, file, copy, day);
+        StampedFile copy = staged.get(Spellings.composed(file.name()));
+        try {
+          if (copy != null && Stamp.on(copy, file) != null) {
+            if (fit.hasRows(Paths.join(staging, copy.getName()))) {
+              plan.forerunners.requireNoTwin(file);
+            }
+            day.add(new TableLoader.Arriving(plan.entry(file), plan.earlier(file.name()), copy));
+          } else if (!explained) {
+            throw new IOException(file.origin() + " didn't reach the store; sync again");
+          }
+        } catch (IOException fault) {
+          tell(fault);
         }
       }
       if (day.size() < step.due.size()) {
         tally.heldBack += day.size();
         day.clear();
       }
-      step.touched.forEach(file -> arrive(plan, file, null, day));
+      for (SourceFile.Rereadable file : step.touched) {
+        day.add(new TableLoader.Arriving(plan.renewed(file), plan.earlier(file.name()), null));
+      }
       if (!day.isEmpty()) {
         days.add(day);
       }
     }
-    for (String misfit : misfits.keySet()) {
+    for (String misfit : fit.misfits().keySet()) {
       var _ = names.remove(misfit, false, true);
     }
     commit(days);
     purgeStaged();
-  }
-
-  private void arrive(
-      LoadPlan plan,
-      SourceFile.Rereadable file,
-      @Nullable StampedFile staged,
-      List<TableLoader.Arriving> day) {
-    try {
-      day.add(new TableLoader.Arriving(plan.entry(file), plan.earlier(file.name()), staged));
-    } catch (IOException fault) {
-      tell(fault);
-    }
   }
 
   /** Only a job can find a bad row, so the days of one that fails are tried again in halves. */
@@ -194,7 +201,7 @@ public final class TableSync {
       return;
     }
     try {
-      QueryStatus loaded = loader.load(staging, files);
+      QueryStatus loaded = loader.load(store, staging, files);
       tally.changedRows += loaded.getChangedRows();
       tally.barredRows += loaded.getBarredRows();
       for (TableLoader.Arriving file : files) {
@@ -217,20 +224,24 @@ public final class TableSync {
     }
   }
 
-  /** Gives what has been staged, by name. */
+  /** Gives what has been staged, by composed name. */
   private Map<String, StampedFile> stage(
       LoadPlan plan, Set<String> keys, TableDefinition definition, Progress progress)
       throws IOException, InterruptedException {
-    List<SourceFile.Rereadable> due =
-        keys.stream().flatMap(key -> requireNonNull(plan.steps.get(key)).due.stream()).toList();
+    List<SourceFile.Rereadable> due = plan.dueOf(keys);
     Map<String, StampedFile> staged = new HashMap<>();
     if (due.isEmpty()) {
       return staged;
     }
     var part = new PartOfSource(source, plan, keys, due);
+    // The put then refuses any value that its column can't hold as it is written.
+    List<TypedColumn> types =
+        definition.getColumnsList().stream()
+            .filter(column -> ColumnTypes.DECLARABLE.contains(column.getType()))
+            .toList();
     var asStaged =
         new SyncOptions(
-            options.put().readAs(readings(definition)),
+            options.put().readAs(plan.readings.forTable(types)),
             SyncOptions.Missing.KEEP,
             Set.of(),
             Set.of(),
@@ -242,21 +253,8 @@ public final class TableSync {
     SyncTally sent = store.sync(part, staging, asStaged).run(progress, this::tell);
     tally.heldBack += sent.heldBack;
     tally.emptyRows = tally.emptyRows.plus(sent.emptyRows);
-    names.stamps(staging).forEach(file -> staged.put(file.getName(), file));
+    names.stamps(staging).forEach(file -> staged.put(Spellings.composed(file.getName()), file));
     return staged;
-  }
-
-  /** The put then refuses any value that its column can't hold as it is written. */
-  private PutReadings readings(TableDefinition definition) {
-    TextOptions.Builder reading =
-        Objects.requireNonNullElse(
-            options.put().readings().given(), TextOptions.getDefaultInstance())
-            .toBuilder();
-    definition.getColumnsList().stream()
-        .filter(column -> ColumnTypes.DECLARABLE.contains(column.getType()))
-        .forEach(reading::addTypes);
-    // Each file's names are held against the table's.
-    return PutReadings.forTable(reading.setHasHeader(reading.getColumnsCount() == 0).build());
   }
 
   /** Also what an interrupted run of this very sync has left, and what any other left long ago. */

@@ -3,6 +3,7 @@ package org.deskfarm.client.table;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.deskfarm.client.Jobs;
+import org.deskfarm.client.Names;
 import org.deskfarm.client.get.NotATable;
 import org.deskfarm.client.get.ViewFound;
 import org.deskfarm.core.env.Refused;
@@ -22,6 +24,7 @@ import org.deskfarm.format.schema.ChunkRuns;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TableChange;
@@ -69,7 +72,8 @@ final class ChangeDraft {
     drafter = queries.drafter(planner, job, watcher);
   }
 
-  SubmitJob create(TableStatement.Create create) throws IOException, InterruptedException {
+  SubmitJob create(TableStatement.Create create, Names names)
+      throws IOException, InterruptedException {
     String rows = Definitions.firstRows(create);
     var table = new ChangedTable(create.path(), Definitions.of(create, source(rows)));
     var change = TableChange.newBuilder();
@@ -85,9 +89,24 @@ final class ChangeDraft {
                 .formatted(create.path(), key.getName(), SqlTypes.spell(SqlTypes.of(key))));
       }
     }
+    Ledger.inherited(names, table.definition(), old, tablesIn(source(rows)))
+        .ifPresent(change::setLoads);
     return submit(table, Insertion.of(rows), List.of(), erased, change)
         .setReplace(create.replaces())
         .build();
+  }
+
+  /** The declared ones. */
+  private List<StoredTable> tablesIn(QueryPlan query) throws IOException, InterruptedException {
+    List<StoredTable> declared = new ArrayList<>();
+    for (QueryTable read : query.getTablesList()) {
+      try {
+        declared.add(open(read.getPath()));
+      } catch (NotATable _) {
+        // It is a folder of files.
+      }
+    }
+    return declared;
   }
 
   /** Null unless it is a whole table. It doesn't count as read, so its readers bind nobody. */

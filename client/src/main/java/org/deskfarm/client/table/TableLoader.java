@@ -1,26 +1,30 @@
 package org.deskfarm.client.table;
 
-import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Names;
+import org.deskfarm.client.Store;
 import org.deskfarm.client.get.NotATable;
+import org.deskfarm.client.put.PutOptions;
+import org.deskfarm.client.put.PutReadings;
+import org.deskfarm.client.put.PutSource;
 import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.core.store.state.Paths;
-import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.schema.TableSchema;
-import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.LoadedFile;
@@ -30,8 +34,6 @@ import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TableChange;
 import org.deskfarm.format.wire.TableDefinition;
-import org.deskfarm.format.wire.TableFile;
-import org.deskfarm.format.wire.TableHead;
 import org.deskfarm.format.wire.TypedColumn;
 import org.deskfarm.sql.change.Loading;
 import org.deskfarm.sql.plan.RefusedStatementException;
@@ -40,16 +42,27 @@ import org.jspecify.annotations.Nullable;
 /** Moves the rows of files that a sync has staged into a declared table. */
 public final class TableLoader {
   /**
-   * What a table says of itself to a sync.
+   * What was found of some staged files, by their paths.
    *
-   * @param loaded by their names
+   * @param misfits why some can't be loaded
    */
-  public record Ledger(TableHead head, Map<String, LoadedFile> loaded) {}
+  public record Fit(Map<String, String> misfits, Set<String> withRows) {
+    public static final Fit NONE = new Fit(Map.of(), Set.of());
+
+    /** Throws if it can't be loaded. */
+    public boolean hasRows(String path) throws IOException {
+      String misfit = misfits.get(path);
+      if (misfit != null) {
+        throw new IOException(misfit);
+      }
+      return withRows.contains(path);
+    }
+  }
 
   /**
    * A file of the source.
    *
-   * @param entry without its number
+   * @param entry without its number, if it is staged
    * @param earlier what the table had under its name, when that was looked at
    * @param staged null if the table has its bytes already, and needs only its new stamp
    */
@@ -63,6 +76,7 @@ public final class TableLoader {
   private final String table;
   private final Supplier<ChangeDraft> drafts;
   private final Jobs.Watcher watcher;
+  private int lists;
 
   TableLoader(
       Names names,
@@ -82,32 +96,13 @@ public final class TableLoader {
   }
 
   public Ledger ledger() throws IOException, InterruptedException {
-    Map<String, TableFile> files = new HashMap<>();
-    names
-        .openWithLoads(table)
-        .getFilesList()
-        .forEach(file -> files.put(Paths.name(file.getPath()), file.getManifest().getTable()));
-    TableHead head =
-        files.values().stream()
-            .filter(TableFile::hasHead)
-            .findAny()
-            .orElseThrow(() -> StoredTable.notDeclared(table))
-            .getHead();
-    Map<String, LoadedFile> loaded = new HashMap<>();
-    for (long commit : head.getLoadCommitsList()) {
-      requireNonNull(files.get(TableNames.loads(commit)))
-          .getLoads()
-          .getFilesList()
-          .forEach(file -> loaded.put(file.getName(), file));
-    }
-    return new Ledger(head, loaded);
+    return Ledger.of(names, table);
   }
 
-  /** By their paths, why some of the files in a folder can't be loaded. */
-  public Map<String, String> misfits(String folder, TableDefinition definition)
+  public Fit fit(String folder, TableDefinition definition)
       throws IOException, InterruptedException {
-    List<String> declared = definition.getColumnsList().stream().map(TypedColumn::getName).toList();
-    Map<String, String> misfits = new TreeMap<>();
+    var found = new Fit(new TreeMap<>(), new HashSet<>());
+    var fit = new FileFit(table, definition);
     TableDescription all = tables.describe(folder, watcher);
     for (NamedFile file : all.files()) {
       try {
@@ -125,14 +120,15 @@ public final class TableLoader {
                     0,
                     false)
                 .table();
+        fit.require(alone);
         if (alone.rows() > 0) {
-          var _ = columnsFor(declared, alone, true);
+          found.withRows.add(file.getPath());
         }
       } catch (NotATable why) {
-        misfits.put(file.getPath(), String.valueOf(why.getMessage()));
+        found.misfits.put(file.getPath(), String.valueOf(why.getMessage()));
       }
     }
-    return misfits;
+    return found;
   }
 
   /**
@@ -140,14 +136,15 @@ public final class TableLoader {
    *
    * @throws NotATable if the files are at fault, and nothing has changed
    */
-  public QueryStatus load(String folder, List<Arriving> files)
+  public QueryStatus load(Store store, String folder, List<Arriving> files)
       throws IOException, InterruptedException {
+    String list = storeList(store, folder, files);
     JobStatus ended;
     try {
       ended =
           jobs.await(
               statements
-                  .submit(table, drafts, draft -> plan(draft, folder, files), watcher)
+                  .submit(table, drafts, draft -> plan(draft, folder, list, files), watcher)
                   .orElseThrow(),
               watcher);
     } catch (RefusedStatementException refused) {
@@ -162,20 +159,43 @@ public final class TableLoader {
     return ended.getQuery();
   }
 
-  private SubmitJob plan(ChangeDraft draft, String folder, List<Arriving> files)
+  /** Gives its path, which the folder's readers take for litter. Empty if none is staged. */
+  private String storeList(Store store, String folder, List<Arriving> files)
+      throws IOException, InterruptedException {
+    var lines = new StringBuilder();
+    long place = 0;
+    for (Arriving file : files) {
+      if (file.staged != null) {
+        lines.append(
+            Loading.line(
+                Paths.join(folder, file.staged.getName()),
+                ++place,
+                file.earlier == null ? 0 : file.earlier.getNumber()));
+      }
+    }
+    if (place == 0) {
+      return "";
+    }
+    String path = folder + "/_logs/" + ++lists + ".csv";
+    var _ =
+        store.put(
+            PutSource.of(new ByteArrayInputStream(lines.toString().getBytes(UTF_8))),
+            path,
+            PutOptions.DEFAULT.readAs(new PutReadings(Loading.LIST, PutReadings.Earlier.DROP)),
+            (_, _) -> {});
+    return path;
+  }
+
+  private SubmitJob plan(ChangeDraft draft, String folder, String list, List<Arriving> files)
       throws IOException, InterruptedException {
     StoredTable stored = draft.open(table);
-    Ledger ledger = ledger();
-    if (ledger.head.getCommit() != stored.head().getCommit()) {
-      throw Tables.changed(table);
-    }
-    long next = ledger.loaded.values().stream().mapToLong(LoadedFile::getNumber).max().orElse(0);
+    Map<String, LoadedFile> loaded = Ledger.of(names, stored).loaded();
+    long last = loaded.values().stream().mapToLong(LoadedFile::getNumber).max().orElse(0);
     var change = TableChange.newBuilder();
-    Map<String, Long> numbers = new LinkedHashMap<>();
     Map<String, Long> starts = new HashMap<>();
     List<Long> replaced = new ArrayList<>();
     for (Arriving file : files) {
-      if (!Objects.equals(ledger.loaded.get(file.entry.getName()), file.earlier)) {
+      if (!Objects.equals(loaded.get(file.entry.getName()), file.earlier)) {
         throw new IOException(
             "another sync has loaded "
                 + file.entry.getName()
@@ -183,24 +203,23 @@ public final class TableLoader {
                 + table
                 + " meanwhile; sync again");
       }
-      long number = file.earlier == null ? ++next : file.earlier.getNumber();
-      change.getLoadsBuilder().addFiles(file.entry.toBuilder().setNumber(number));
+      LoadedFile.Builder entry = file.entry.toBuilder();
       if (file.staged != null) {
-        numbers.put(Paths.join(folder, file.staged.getName()), number);
         starts.put(Paths.join(folder, file.staged.getName()), file.staged.getStart());
-        Optional.ofNullable(file.earlier).ifPresent(_ -> replaced.add(number));
+        entry.setNumber(last + starts.size());
+        Optional.ofNullable(file.earlier).ifPresent(old -> replaced.add(old.getNumber()));
       }
+      change.getLoadsBuilder().addFiles(entry);
     }
-    List<String> columns =
-        stored.head().getDefinition().getColumnsList().stream().map(TypedColumn::getName).toList();
+    TableDefinition definition = stored.head().getDefinition();
+    List<String> columns = definition.getColumnsList().stream().map(TypedColumn::getName).toList();
     String source = "";
-    if (!numbers.isEmpty() && requireStaged(draft.filesOf(folder), starts).rows() > 0) {
-      columns = columnsFor(columns, draft.filesOf(folder).table(), false);
-      source = draft.withPaths(folder, numbers.keySet());
-    } else {
-      numbers.clear();
+    if (!starts.isEmpty() && requireStaged(draft.filesOf(folder), starts).rows() > 0) {
+      columns = new FileFit(table, definition).columnsOf(draft.filesOf(folder).table());
+      source = draft.withPaths(folder, starts.keySet());
     }
-    return draft.change(stored, new Loading(source, columns, numbers, replaced), change, _ -> true);
+    return draft.change(
+        stored, new Loading(source, columns, list, last, replaced), change, _ -> true);
   }
 
   /** Or a file would count as loaded, and have given no rows. */
@@ -218,26 +237,5 @@ public final class TableLoader {
           "the staged files were removed before they were loaded, as by another run of this sync");
     }
     return staged.table();
-  }
-
-  /** The files' names for a table's columns, which may differ in case and layout. */
-  private List<String> columnsFor(List<String> declared, TableSchema files, boolean noOthers)
-      throws NotATable {
-    List<String> own = files.fields().stream().map(field -> field.column().getName()).toList();
-    List<String> keys = ColumnNames.comparable(own);
-    List<String> wanted = ColumnNames.comparable(declared);
-    String path = files.files().getFirst().file().getPath();
-    for (String name : noOthers ? files.files().getFirst().names() : List.<String>of()) {
-      if (own.contains(name) && !wanted.contains(keys.get(own.indexOf(name)))) {
-        throw new NotATable("%s has a column %s, which %s lacks".formatted(path, name, table));
-      }
-    }
-    for (int place = 0; place < wanted.size(); place++) {
-      if (!keys.contains(wanted.get(place))) {
-        throw new NotATable(
-            "%s lacks the column %s, which %s has".formatted(path, declared.get(place), table));
-      }
-    }
-    return wanted.stream().map(key -> own.get(keys.indexOf(key))).toList();
   }
 }

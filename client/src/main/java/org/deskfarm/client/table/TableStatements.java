@@ -188,7 +188,7 @@ public final class TableStatements {
     return switch (statement) {
       case TableStatement.Create create when create.ifAbsent() && isTable(create.path()) ->
           hasToken ? draft.nothing(create.path()) : null;
-      case TableStatement.Create create -> draft.create(create);
+      case TableStatement.Create create -> draft.create(create, names);
       case TableStatement.Change change -> {
         requireTable(change.path());
         yield draft.change(

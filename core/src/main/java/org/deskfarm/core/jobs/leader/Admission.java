@@ -448,7 +448,7 @@ public final class Admission {
   }
 
   private static void checkOptions(SubmitJob job) {
-    if (job.getProgram().hasStage() || job.getSlicedCount() > 0) {
+    if (job.getProgram().hasStage() || job.getSlicedCount() > 0 || job.hasLoads()) {
       throw new Refused(Reason.INVALID, "only the coordinator starts the stages of a query");
     } else if (job.getSkippedCount() > job.getProgram().getQuery().getTablesCount()) {
       throw new Refused(Reason.INVALID, "only a query's tables can have chunks skipped");
@@ -463,7 +463,9 @@ public final class Admission {
         job.getMaps(),
         job.getInputsCount() == 0 && !job.getProgram().hasQuery() ? 1 : 0,
         MAX_MAPS);
-    int bytes = job.toBuilder().clearMapsByFile().build().getSerializedSize();
+    int bytes =
+        job.toBuilder().clearMapsByFile().build().getSerializedSize()
+            - job.getProgram().getQuery().getChange().getLoads().getSerializedSize();
     if (bytes > MAX_BYTES) {
       throw new Refused(
           Reason.INVALID,

@@ -33,7 +33,11 @@ final class ChangeOutput {
   private ChangeOutput(LoggedJob stage, TableCommits tables) {
     this.stage = stage;
     this.tables = tables;
-    change = stage.spec.getProgram().getStage().getChange();
+    TableChange ordered = stage.spec.getProgram().getStage().getChange();
+    change =
+        stage.spec.hasLoads()
+            ? ordered.toBuilder().setLoads(stage.spec.getLoads()).build()
+            : ordered;
   }
 
   /** Null for any other job. */

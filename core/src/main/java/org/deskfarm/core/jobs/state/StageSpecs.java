@@ -70,9 +70,13 @@ public final class StageSpecs {
       if (query.plan().hasChange()) {
         stage.setChange(
             query.plan().getChange().toBuilder()
+                .clearLoads()
                 .clearMadeFrom()
                 .addAllMadeFrom(query.history.recipe().getTablesReadList())
                 .setSubmittedMillis(query.history.view().getSubmittedMillis()));
+        if (query.plan().getChange().hasLoads()) {
+          spec.setLoads(query.plan().getChange().getLoads());
+        }
       } else if (query.plan().hasParquet() && whole.getShippedCount() == 0) {
         stage.setParquet(query.plan().getParquet());
       }

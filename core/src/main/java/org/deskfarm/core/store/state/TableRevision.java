@@ -87,7 +87,8 @@ final class TableRevision {
     if (output.barredRows()) {
       revision.head.setBarringCommit(revision.head.getCommit());
     }
-    if (change.hasLoads()) {
+    // A table that is made with no rows starts afresh.
+    if (change.hasLoads() && (base != null || revision.head.getPartsCount() > 0)) {
       revision.head.addLoadCommits(revision.head.getCommit());
       var loads = TableFile.newBuilder().setLoads(change.getLoads());
       revision.add(
