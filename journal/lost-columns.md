@@ -15,4 +15,4 @@ The source renamed `paid`. `sync --types` stored that day with exit 0, and its a
 
 `DeclaredColumns` is the judge for both commands. `put` shows it the judged schemas. `sync` shows it one header of each due day before anything is sent, and fetches the stored schemas only if a day lacks something.
 
-**Not caught:** a day in which one of several files has renamed the column. It is NULL for that file's rows, as `describe` shows.
+That missed a day in which one of several files had renamed the column. [Loading tables](loading-tables.md#one-file-of-a-day) has the rule for those.
