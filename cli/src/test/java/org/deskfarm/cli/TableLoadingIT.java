@@ -145,6 +145,26 @@ final class TableLoadingIT extends InOwnFolders {
     assertAnswer(ROWS, "1,11; 2,20");
   }
 
+  @Test
+  void aReloadTakesNoOtherSourcesRowsButFollowsOneThatHasMoved() throws Exception {
+    create("id BIGINT, paid BIGINT");
+    file("north/2026-05-01.csv", HEADER + "1,10\n");
+    file("north/2026-05-02.csv", HEADER + "2,20\n");
+    syncFrom("north");
+    file("south/2026-05-01.csv", HEADER + "3,300\n");
+    assertThatThrownBy(() -> syncFrom("south", "--reload")).hasMessageContaining("another folder");
+    assertAnswer(ROWS, "1,10; 2,20");
+
+    Files.move(local("north"), local("moved"));
+    file("moved/2026-05-01.csv", HEADER + "1,11\n");
+    syncFrom("moved", "--reload");
+    syncFrom("", "--keep-both");
+    assertAnswer(ROWS, "1,11; 2,20; 3,300");
+    file("copy/2026-05-02.csv", HEADER + "2,22\n");
+    syncFrom("copy", "--reload", "--mounted=.");
+    assertAnswer(ROWS, "1,11; 2,22; 3,300");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"--settle=0s", "--keep-both"})
   void aDayThatIsGivenAnotherDateIsNotLoadedAgain(String option) throws Exception {

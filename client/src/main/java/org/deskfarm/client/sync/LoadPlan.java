@@ -51,6 +51,9 @@ final class LoadPlan {
   private final String top;
   private final FileDigests digests = new FileDigests();
 
+  /** Whether what was loaded from another folder, under this one's names, came from this source. */
+  private final boolean hasMoved;
+
   /** What the table has loaded of the source's files, by their composed names there. */
   private final Map<String, LoadedFile> earlier = new HashMap<>();
 
@@ -80,6 +83,7 @@ final class LoadPlan {
     // A file that was synced from another folder, above or below this one, has another name.
     names.forEach(name -> claim(name, byPlace.get(placeOf(name)), lacked));
     names.forEach(name -> claim(name, loaded.get(name), lacked));
+    hasMoved = options.mounted().contains("") || listing.files.stream().anyMatch(this::hasMoved);
     forerunners = new Forerunners(loaded.values(), lacked.values(), top, options, digests);
 
     Map<String, IOException> logs = listing.logsOfTables(top);
@@ -157,6 +161,20 @@ final class LoadPlan {
     }
   }
 
+  private boolean hasMoved(SourceFile.Rereadable file) {
+    LoadedFile old = earlier(file.name());
+    return old != null
+        && isFromElsewhere(file, old)
+        && file.writtenNanos() != 0
+        && file.writtenNanos() == old.getModified()
+        && file.size() == old.getSize()
+        && file.size() > 0;
+  }
+
+  private boolean isFromElsewhere(SourceFile.Rereadable file, LoadedFile old) {
+    return old.getPlace() != 0 && old.getPlace() != placeOf(file.name());
+  }
+
   private static void requireNoLogAbove(String name, Map<String, IOException> logs)
       throws IOException {
     for (String folder = name; !folder.isEmpty() && !logs.isEmpty(); ) {
@@ -178,10 +196,14 @@ final class LoadPlan {
           && (!old.hasOptions()
               || options.put().readings().giveRowsOf(TextOptions.parseFrom(old.getOptions())))) {
         unchanged++;
-        if (!stamped || !old.hasOptions()) {
+        if (isFromElsewhere(file, old) ? hasMoved : !stamped || !old.hasOptions()) {
           step.touched.add(file);
         }
         return;
+      } else if (isFromElsewhere(file, old) && !hasMoved) {
+        throw new IOException(
+            "%s has the name of a file that %s has loaded from another folder. If both count, rename it, or sync a folder that has both. If the source has moved here, add `--mounted .`"
+                .formatted(file.origin(), table));
       } else if (!reloads || old.getNumber() == 0) {
         throw changed(file, old, sameBytes);
       }
