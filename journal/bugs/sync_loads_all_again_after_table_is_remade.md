@@ -6,7 +6,7 @@
 
 **Cause.** The new table had no list of loaded files.
 
-**Fix.** `Ledger.inherited` hands on the list of the version that the query read, also to a copy with another name. See [loading tables](../loading-tables.md).
+**Fix.** `LoadLedger.inherited` hands on the list of the version that the query read, also to a copy with another name. See [loading tables](../loading-tables.md).
 
 **Test.** `TableLoadingIT.aTableThatIsMadeAnewKeepsItsLoadsAndCorrections`.
 

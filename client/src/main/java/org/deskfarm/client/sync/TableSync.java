@@ -19,7 +19,7 @@ import org.deskfarm.client.Progress;
 import org.deskfarm.client.Store;
 import org.deskfarm.client.get.NotATable;
 import org.deskfarm.client.put.SourceFile;
-import org.deskfarm.client.table.Ledger;
+import org.deskfarm.client.table.LoadLedger;
 import org.deskfarm.client.table.TableLoader;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Paths;
@@ -56,7 +56,7 @@ public final class TableSync {
   private final SyncTally tally = new SyncTally();
   private final Set<String> told = new HashSet<>();
 
-  private final Ledger ledger;
+  private final LoadLedger ledger;
   private final String stagingPrefix;
 
   private final String staging;

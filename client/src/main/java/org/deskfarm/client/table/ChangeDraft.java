@@ -89,7 +89,7 @@ final class ChangeDraft {
                 .formatted(create.path(), key.getName(), SqlTypes.spell(SqlTypes.of(key))));
       }
     }
-    Ledger.inherited(names, table.definition(), old, tablesIn(source(rows)))
+    LoadLedger.inherited(names, table.definition(), old, tablesIn(source(rows)))
         .ifPresent(change::setLoads);
     return submit(table, Insertion.of(rows), List.of(), erased, change)
         .setReplace(create.replaces())

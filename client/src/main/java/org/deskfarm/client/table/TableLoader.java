@@ -95,8 +95,8 @@ public final class TableLoader {
     this.watcher = watcher;
   }
 
-  public Ledger ledger() throws IOException, InterruptedException {
-    return Ledger.of(names, table);
+  public LoadLedger ledger() throws IOException, InterruptedException {
+    return LoadLedger.of(names, table);
   }
 
   public Fit fit(String folder, TableDefinition definition)
@@ -189,7 +189,7 @@ public final class TableLoader {
   private SubmitJob plan(ChangeDraft draft, String folder, String list, List<Arriving> files)
       throws IOException, InterruptedException {
     StoredTable stored = draft.open(table);
-    Map<String, LoadedFile> loaded = Ledger.of(names, stored).loaded();
+    Map<String, LoadedFile> loaded = LoadLedger.of(names, stored).loaded();
     long last = loaded.values().stream().mapToLong(LoadedFile::getNumber).max().orElse(0);
     var change = TableChange.newBuilder();
     Map<String, Long> starts = new HashMap<>();

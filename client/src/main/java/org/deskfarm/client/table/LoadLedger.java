@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param loaded by their names
  */
-public record Ledger(TableHead head, Map<String, LoadedFile> loaded) {
-  static Ledger of(Names names, String table) throws IOException, InterruptedException {
+public record LoadLedger(TableHead head, Map<String, LoadedFile> loaded) {
+  static LoadLedger of(Names names, String table) throws IOException, InterruptedException {
     Map<String, TableFile> files = new HashMap<>();
     names
         .openWithLoads(table)
@@ -47,12 +47,12 @@ public record Ledger(TableHead head, Map<String, LoadedFile> loaded) {
           .getFilesList()
           .forEach(file -> loaded.put(file.getName(), file));
     }
-    return new Ledger(head, loaded);
+    return new LoadLedger(head, loaded);
   }
 
   /** That of just this version. */
-  static Ledger of(Names names, StoredTable table) throws IOException, InterruptedException {
-    Ledger ledger = of(names, table.path());
+  static LoadLedger of(Names names, StoredTable table) throws IOException, InterruptedException {
+    LoadLedger ledger = of(names, table.path());
     if (!ledger.head.equals(table.head())) {
       throw Tables.changed(table.path());
     }
