@@ -21,8 +21,6 @@ import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.ReleaseSwitch;
 import org.deskfarm.lab.sim.VirtualLoop;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -316,13 +314,6 @@ class SwitchTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "called_off_stop_strands_next_upgrade",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "If a stop for a number above 0.5.0 was called off under 0.4.0, the office has no leader"
-              + " after its upgrade, until `admin recover`.",
-      failsWith = "an answer after the restart")
   void soItIsIfThePcsStillRememberTheSwitch() {
     var office = new Office(1, 3);
     switchOffice(office);

@@ -214,6 +214,18 @@ final class RaftMemberLifecycle {
     return handedOver && seat == null;
   }
 
+  /**
+   * Whether a recovery has since begun the epoch of this log, which this release can replay. That
+   * calls a switch off, but release 0.4.0 kept its note of it. A lone epoch may yet give way.
+   */
+  boolean outlives(Position switched) {
+    return charter != null
+        && !handedOver
+        && !foreign
+        && !charter.hasOrigin()
+        && charter.getEpoch() > switched.getEpoch();
+  }
+
   /** The office runs this release. Returns whether the peer had handed over to another. */
   boolean takeBack() {
     boolean had = handedOver;

@@ -107,6 +107,10 @@ public final class Seats implements Network.Receiver {
   private void followSwitch() {
     ReleaseSwitch last = directory.lastSwitch();
     if (Releases.isAfter(last.getRelease(), release())) {
+      if (lifecycle.outlives(last.getPosition())) {
+        // This epoch's leader has yet to announce its release, and then that counts.
+        return;
+      }
       if (lifecycle.seat() != null) {
         tellEveryPeer();
       }
