@@ -182,7 +182,7 @@ public final class Restoration {
       long id = stored.getObject().getId();
       if (!catalogue.leases.isRestoring(id)
           || stored.getObject().getSize() < 0
-          || catalogue.holdings.isCommitted(id)) {
+          || (catalogue.holdings.isCommitted(id) && !catalogue.leases.isSettled(id))) {
         throw new Refused(
             INVALID, "object " + ObjectIds.name(id) + " can't be one of this restore");
       }
@@ -228,8 +228,12 @@ public final class Restoration {
     requireNonNull(jobs).enter(reports);
 
     ObjectTable table = catalogue.objects;
+    var salvaged = new SalvagedTwins(catalogue);
     long[] arrived =
-        IntStream.range(0, table.rows()).mapToLong(table::idAt).filter(this::hasArrived).toArray();
+        IntStream.range(0, table.rows())
+            .mapToLong(table::idAt)
+            .filter(id -> hasArrived(id) && table.holds(id) % ObjectTable.PIN > salvaged.holds(id))
+            .toArray();
     files.stream()
         .collect(
             Collectors.groupingBy(
@@ -238,6 +242,7 @@ public final class Restoration {
                 Collectors.toList()))
         .values()
         .forEach(commit -> commit(commit, in.outputs.containsAll(commit)));
+    salvaged.pairWith(files);
     Arrays.stream(arrived).forEach(catalogue.holdings::release);
     catalogue.names.attachAll(top);
     quotas.all().forEach(catalogue.names.quotas::set);
@@ -249,10 +254,11 @@ public final class Restoration {
     reservedJobs = 0;
   }
 
+  /** One that is committed counts only if a recovery has brought it back. */
   private boolean hasArrived(long id) {
     return catalogue.leases.isRestoring(id)
         && catalogue.objects.contains(id)
-        && !catalogue.holdings.isCommitted(id);
+        && (!catalogue.holdings.isCommitted(id) || catalogue.leases.isSettled(id));
   }
 
   private void requireArrived(long id, boolean mayLack) {

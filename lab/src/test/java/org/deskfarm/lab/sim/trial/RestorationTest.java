@@ -22,8 +22,6 @@ import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.lab.pc.ModelWrite;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -39,14 +37,6 @@ class RestorationTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "restore_stuck_after_recovery_from_its_middle",
-      rank = Rank.OUTAGE,
-      summary =
-          "If a recovery has only a catalogue from the middle of a restore that had ended, files"
-              + " come back below /recovered as far as that catalogue has their chunks, and the"
-              + " restore can't be run again there. Restore into another new cluster.",
-      failsWith = "lost a copy during the restore")
   void itCanBeRunAgainAfterARecoveryFromACopyOfItsMiddle() {
     Restored restored = restore(1);
     Rescuer admin = recoverFromMiddle(restored);
