@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -22,12 +23,18 @@ import org.deskfarm.cli.jobs.JobWatch;
 import org.deskfarm.cli.text.Terminal;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Jobs;
+import org.deskfarm.client.direct.DirectQueries;
+import org.deskfarm.client.direct.ScannedFile;
 import org.deskfarm.client.table.Queries;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.net.EventLoop;
+import org.deskfarm.net.Profile;
+import org.deskfarm.net.Transport;
 import org.deskfarm.query.Cutter;
 import org.deskfarm.sql.block.BlockCsv;
 import org.deskfarm.sql.block.RowBlock;
@@ -188,6 +195,45 @@ final class DirectQueriesIT {
             .isInstanceOf(Refused.class)
             .hasMessageContaining("not shared with bob");
       }
+    }
+  }
+
+  /** No job follows here, since its attempts would find the damage too. */
+  @Test
+  void theDamagedCopyThatASmallQueryMeetsIsGivenUp() throws Exception {
+    twins.put("notes", "SELECT i AS k, md5(i::VARCHAR) AS note FROM range(500) t(i)");
+    farm.awaitProtection();
+    SubmitJob job = Jobs.newSubmit("small").build();
+    var statement =
+        new Queries.Statement(
+            "SELECT min(note), sum(k) FROM '/notes'",
+            Map.of(),
+            Cutter.usualLimits(job.getProgram().getMemoryBytes()));
+    var unread = new ByteArrayOutputStream();
+    try (Cluster cluster = farm.connect();
+        var loop = new EventLoop();
+        var transport = new Transport(Profile.read(farm.profile()).credentials(), loop);
+        var watch = new JobWatch(new Terminal(unread, unread, false))) {
+      SubmitJob query = cluster.queries().plan(planner, statement, job, watch);
+      NamedFile file = cluster.names().openWithColumns("/notes").getFiles(0);
+      long chunk = file.getManifest().getChunks(0).getObject().getId();
+      var tables = List.of(List.of(ScannedFile.of(file, new BitSet())));
+      var direct = new DirectQueries(cluster.requests(), transport.streams());
+      Farm.eventually("it is answered", () -> direct.answer(query, tables).isPresent());
+      List<Integer> holders = farm.holders(chunk);
+      for (int holder : holders) {
+        byte[] bytes = Files.readAllBytes(farm.copy(holder, chunk));
+        bytes[bytes.length / 2] ^= 4;
+        Files.write(farm.copy(holder, chunk), bytes);
+      }
+
+      for (int tries = 0; tries < 5 && farm.holders(chunk).containsAll(holders); tries++) {
+        assertThat(direct.answer(query, tables)).isEmpty();
+      }
+
+      Farm.eventually("a copy is given up", () -> !farm.holders(chunk).containsAll(holders));
+    } finally {
+      farm.ok("rm", "--purge", "/notes");
     }
   }
 

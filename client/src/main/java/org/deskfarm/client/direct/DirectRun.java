@@ -39,7 +39,7 @@ import org.deskfarm.query.StageSources;
 
 /** Takes one direct query through its stages. They are cut, and their tasks run, as a job's are. */
 final class DirectRun {
-  /** No stage is begun after this. */
+  /** Then it is given up, whatever its hosts are doing. */
   private static final long MOST_NANOS = Duration.ofSeconds(10).toNanos();
 
   private static final int MOST_REDUCES = 16;
@@ -51,6 +51,7 @@ final class DirectRun {
   private final HostChoice hosts;
   private final HostCalls calls;
   private final ByteString key;
+  private final long deadline = System.nanoTime() + MOST_NANOS;
   private final HeldObjects held = new HeldObjects();
   private final Map<Integer, StageSize> sizes = new HashMap<>();
   private final Map<Integer, ScannedFile> intermediates = new HashMap<>();
@@ -65,7 +66,7 @@ final class DirectRun {
   }
 
   InputStream run() throws IOException, InterruptedException {
-    for (long began = System.nanoTime(); System.nanoTime() - began < MOST_NANOS; ) {
+    while (deadline - System.nanoTime() > 0) {
       for (QueryStage stage : Cutter.ready(query.plan, sizes)) {
         List<TaskOutput> parts = run(stage.getProgram());
         var rows = JoinedFile.of(parts).setKey(key).clearJoined().clearIndivisible();
@@ -213,7 +214,8 @@ final class DirectRun {
       }
     }
     return held.keep(
-        calls.run(request.setCircle(hosts.circle()).build(), hosts.forReading(read.stream())));
+        calls.run(
+            request.setCircle(hosts.circle()).build(), hosts.forReading(read.stream()), deadline));
   }
 
   private List<ScannedFile> files(SqlSource source) {

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.DirectResult;
@@ -35,8 +37,12 @@ final class HostCalls {
     this.streams = streams;
   }
 
-  /** Gives a result that is DONE. */
-  DirectResult run(DirectTask task, List<Contact> preferred) throws IOException {
+  /**
+   * Gives a result that is DONE.
+   *
+   * @param deadline by {@link System#nanoTime}. A host may answer pings and yet hang on its disk
+   */
+  DirectResult run(DirectTask task, List<Contact> preferred, long deadline) throws IOException {
     long now = System.nanoTime();
     failures.values().removeIf(time -> now - time > SHUNNED_NANOS);
     List<String> shunned = List.copyOf(failures.keySet());
@@ -56,7 +62,7 @@ final class HostCalls {
       }
       List<Contact> busy = new ArrayList<>();
       for (Contact host : hosts) {
-        DirectResult result = call(host, request);
+        DirectResult result = call(host, request, deadline);
         switch (result.getOutcome()) {
           case DONE -> {
             return result;
@@ -76,8 +82,21 @@ final class HostCalls {
         "the office is answering as many queries as it can; ask again in a moment");
   }
 
-  private DirectResult call(Contact host, byte[] request) throws InterruptedIOException {
+  private DirectResult call(Contact host, byte[] request, long deadline)
+      throws InterruptedIOException, NeedsJob {
+    if (deadline - System.nanoTime() <= 0) {
+      throw new NeedsJob("it takes too long");
+    }
+    var over = new CompletableFuture<Boolean>();
     try (BulkStream stream = streams.open(host, PATIENCE)) {
+      var _ =
+          over.completeOnTimeout(false, deadline - System.nanoTime(), TimeUnit.NANOSECONDS)
+              .thenAccept(
+                  inTime -> {
+                    if (!inTime) {
+                      stream.close();
+                    }
+                  });
       stream.sendMessage(request);
       return DirectResult.parseFrom(stream.receiveMessage());
     } catch (InterruptedIOException e) {
@@ -85,6 +104,8 @@ final class HostCalls {
     } catch (IOException left) {
       failures.put(host.getName(), System.nanoTime());
       return DirectResult.newBuilder().setOutcome(Outcome.NOT_HERE).build();
+    } finally {
+      over.complete(true);
     }
   }
 }

@@ -109,6 +109,11 @@ public final class Node implements Network.Receiver {
     sessionClient.taskSlots.returnMemory(bytes);
   }
 
+  /** For one that a worker's memory test found outside any attempt. */
+  public void reportStuckBit() {
+    sessionClient.reportStuckBit();
+  }
+
   /** Tells the leader which later releases this PC has. */
   public void offerReleases(List<String> installed) {
     sessionClient.offerReleases(installed);

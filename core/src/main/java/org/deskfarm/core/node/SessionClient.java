@@ -67,6 +67,9 @@ public final class SessionClient implements Network.Receiver {
   private boolean flushDue;
   private boolean gone;
 
+  /** Each new session tells of it again, until the PC is in quarantine. */
+  private boolean stuckBit;
+
   public SessionClient(
       Loop loop, Network network, Directory directory, PeerInfo self, Storage storage, Work work) {
     this.loop = loop;
@@ -122,6 +125,12 @@ public final class SessionClient implements Network.Receiver {
     }
   }
 
+  void reportStuckBit() {
+    stuckBit = true;
+    report.setStuckBit(true);
+    flushSoon();
+  }
+
   boolean busy() {
     return taskSlots.busy();
   }
@@ -171,6 +180,7 @@ public final class SessionClient implements Network.Receiver {
     if (orders.getNumber() > nextOrders) {
       open();
     } else if (orders.getNumber() == nextOrders) {
+      stuckBit &= !orders.getQuarantined();
       storage.noteQuarantine(orders.getQuarantined() ? orders.getSeen().getEpoch() : 0);
       if (nextOrders++ == 0) {
         log.debug("The leader has welcomed this peer after {} ms", loop.now() - openedAt);
@@ -338,7 +348,7 @@ public final class SessionClient implements Network.Receiver {
     overdue = false;
     openedAt = loop.now();
     heardAt = openedAt;
-    taskSlots.describeAll(report);
+    taskSlots.describeAll(report.setStuckBit(stuckBit));
     var hello =
         Hello.newBuilder()
             .setBoot(boot)

@@ -183,6 +183,11 @@ public abstract class ModelPc {
     onNode(node -> node.tell(event));
   }
 
+  /** As the worker of a direct query does. */
+  public void findStuckBit() {
+    onNode(Node::reportStuckBit);
+  }
+
   private void onNode(Consumer<Node> action) {
     Running running = requireNonNull(process);
     running.station.loop.execute(() -> action.accept(running.node));

@@ -29,6 +29,7 @@ import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
@@ -193,8 +194,18 @@ public final class DirectHost implements TransferServer.QueryHost {
         return withObjects(result.getOutput(), folders);
       }
       log.debug("A direct query's task failed: {}", result.getFailure().getBlame());
+      heed(result.getFailure());
       return only(
           result.getFailure().getBlame() == Blame.HOST ? Outcome.NOT_HERE : Outcome.NEEDS_JOB);
+    }
+  }
+
+  /** What a task has found out about this PC counts, though no attempt reports it. */
+  private void heed(TaskFailure failure) throws InterruptedException {
+    if (failure.getStuckBit()) {
+      tools.loop().execute(node::reportStuckBit);
+    } else if (failure.getBlame() == Blame.NOBODY && failure.getDamagedObject() != 0) {
+      tools.storage().check(failure.getDamagedObject());
     }
   }
 

@@ -21,6 +21,8 @@ import org.deskfarm.format.wire.TaskName;
  * PC far more often than its share of the job's attempts explains.
  */
 final class Evidence {
+  static final String STUCK_BIT = "a test found a bit of its memory stuck";
+
   /** The most that the chance may be, for a job that corrupts memory, of blaming some sound PC. */
   private static final double FALSE_ALARM = 1e-4;
 
@@ -44,7 +46,7 @@ final class Evidence {
   Optional<String> weigh(String peer, AttemptDone done) {
     TaskFailure failure = done.getResult().getFailure();
     if (failure.getStuckBit()) {
-      return Optional.of("a test found a bit of its memory stuck");
+      return Optional.of(STUCK_BIT);
     }
     // With a damaged object named, the fault may be that of the PC which wrote it.
     boolean corrupted =

@@ -84,6 +84,10 @@ public final class QuarantineLeader {
     if (holds(peer.name())) {
       return false;
     }
+    if (report.getStuckBit() && mayAddOne(peer.name(), members)) {
+      impose(peer.name(), Evidence.STUCK_BIT);
+      return true;
+    }
     for (AttemptDone done : report.getDoneList()) {
       Optional<String> reason = evidence.weigh(peer.name(), done);
       if (reason.isPresent() && mayAddOne(peer.name(), members)) {

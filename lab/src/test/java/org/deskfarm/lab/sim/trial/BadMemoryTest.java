@@ -56,6 +56,23 @@ class BadMemoryTest {
   }
 
   @EverySeed
+  void aStuckBitThatASmallQueryFindsCountsAlsoWhileThereIsNoLeader(long seed) {
+    var scene = new Scene(seed, 4);
+    scene.awaitCommit(scene.submit(scene.generator(100, 2)));
+    Pc leader = scene.office.leader();
+    Pc bad = scene.office.pcs.stream().filter(pc -> !pc.equals(leader)).findFirst().orElseThrow();
+    leader.crash();
+    bad.findStuckBit();
+    leader.start();
+    scene.office.runFor(30_000);
+
+    long since = scene.office.now();
+    scene.awaitCommit(scene.submit(scene.generator(1_000, 12)));
+    assertThat(scene.office.attempts)
+        .noneMatch(attempt -> attempt.pc.equals(bad) && attempt.startedAt >= since);
+  }
+
+  @EverySeed
   void onePcsWordThatTheInputIsMalformedEndsNoJob(long seed) {
     var scene = new Scene(seed, 4);
     long job = scene.submit(scene.generator(1_000, 1));
