@@ -81,3 +81,8 @@ write("spark-legacy", pa.table(days).replace_schema_metadata({"org.apache.spark.
 # The schema says that the column of UUIDs has 32-bit integers.
 uuids = write("uuid-of-integers", {"claim": pa.array([bytes(16)], pa.uuid())}, **PLAIN)
 patch(uuids, b"\x15\x0e\x15\x20", b"\x15\x02\x15\x20")
+
+# The library decodes these two. AwkwardParquetTest damages them at known places.
+write("flags", {"v": [n % 4 == 1 for n in range(90)]}, **PLAIN)
+write("deltas", {"v": [None if n % 5 == 2 else n * n % 71 for n in range(90)]}, column_encoding="DELTA_BINARY_PACKED",
+      **PLAIN)

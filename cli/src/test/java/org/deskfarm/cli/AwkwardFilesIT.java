@@ -74,6 +74,23 @@ final class AwkwardFilesIT extends OnOneFarm {
   }
 
   @Test
+  void anIcebergTableIsReadOnlyFileByFile() throws Throwable {
+    write("berg/metadata/00001-8108-16ad.metadata.json", "{}\n");
+    write("berg/data/old.csv", "paid\n10\n");
+    write("floe/metadata/claims.metadata.json", "{}\n");
+    write("floe/data/new.csv", "paid\n10\n");
+    farm.ok("put", "berg", "/berg");
+    farm.ok("put", "floe", "/floe");
+
+    for (String part : List.of("/berg", "/berg/data", "/berg/**/*.csv")) {
+      assertThat(farm.refused("sql", "FROM '" + part + "'")).contains("which of a table's files");
+      assertThat(farm.refused("run", "risk", "--input", part, "--output", "/berg.out"))
+          .contains("which of a table's files");
+    }
+    farm.ok("sql", "FROM '/berg/data/old.csv', '/floe/data' b");
+  }
+
+  @Test
   void aPartOfATableThatHasALogIsReadOnlyFileByFile() throws Throwable {
     write("lake/table/_delta_log/0.json", "{}\n");
     write("lake/table/year=2024/old.csv", "paid\n10\n");

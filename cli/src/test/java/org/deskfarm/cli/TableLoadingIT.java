@@ -85,7 +85,13 @@ final class TableLoadingIT extends InOwnFolders {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"_committed_1 _committed_2", "_started_1", "_delta_log/0.json"})
+  @ValueSource(
+      strings = {
+        "_committed_1 _committed_2",
+        "_started_1",
+        "_delta_log/0.json",
+        "metadata/v1.metadata.json"
+      })
   void filesThatALogMayHaveReplacedAreHeldBack(String signs) throws Exception {
     create("id BIGINT, paid BIGINT");
     file("src/2026-05-01/a.csv", HEADER + "1,10\n");
@@ -94,7 +100,8 @@ final class TableLoadingIT extends InOwnFolders {
     for (String sign : signs.split(" ", -1)) {
       file("src/2026-05-02/" + sign, "{}");
     }
-    assertThatThrownBy(this::sync).hasMessageContaining("2026-05-02/_");
+    assertThatThrownBy(this::sync)
+        .hasMessageMatching("(?s).*2026-05-02/\\S+ (says which|shows that) .*");
     assertAnswer(ROWS, "1,10");
   }
 

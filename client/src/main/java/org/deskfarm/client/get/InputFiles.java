@@ -37,6 +37,9 @@ public record InputFiles(List<NamedFile> files, List<String> leftOut, List<Named
       List<InputNames.Kind> kinds =
           Paths.names(judged).stream().skip(depth).map(InputNames::kindOf).toList();
       if (kinds.stream().allMatch(InputNames.Kind.INPUT::equals)) {
+        if (kinds.size() > 1 && InputNames.isOfIceberg(file.getPath())) {
+          signs.add(file.getPath());
+        }
         if (inTable == TableFile.KindCase.PART && !Paths.parent(file.getPath()).equals(table)) {
           throw new NotATable(TableNames.whyOrphaned(file.getPath()));
         } else if (!file.getManifest().getTable().getHead().getDefinition().getView().isEmpty()) {

@@ -66,7 +66,10 @@ public final class SourceListing {
     Map<String, List<String>> signs = new HashMap<>();
     for (SourceFile file : files) {
       List<String> names = Paths.names(file.name());
-      List<String> above = names.stream().takeWhile(InputNames::isInput).toList();
+      List<String> above =
+          InputNames.isOfIceberg(file.name())
+              ? names.subList(0, names.size() - 2)
+              : names.stream().takeWhile(InputNames::isInput).toList();
       int below = names.size() - above.size();
       if (below == 1 || (below > 1 && !InputNames.isStray(names.get(above.size())))) {
         signs

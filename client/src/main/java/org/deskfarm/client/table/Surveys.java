@@ -142,7 +142,7 @@ final class Surveys {
 
   /** A file that had no verdict gets none, so any doubt of it must be found afresh each time. */
   private static boolean isWorthKeeping(Manifest file, FoundSchema schema) {
-    return !Judgements.isCurrent(file)
+    return Judgements.mayBeRevised(file)
         && (file.getSummary().hasVerdict()
             || (!schema.getColumns().isEmpty()
                 && FileSchema.doubtOfRows(schema.getSummary().getVerdict()) == null));

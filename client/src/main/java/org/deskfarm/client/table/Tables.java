@@ -29,6 +29,7 @@ import org.deskfarm.engine.input.scan.RowReader;
 import org.deskfarm.format.schema.FolderValue;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.schema.TextLeads;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.Entry;
@@ -226,7 +227,8 @@ public final class Tables {
       throws IOException, InterruptedException {
     var input = InputFiles.of(opened);
     long version = OpenedVersion.of(opened);
-    Predicate<NamedFile> odd = OddAnswers.among(input.files()).or(wanted);
+    Predicate<NamedFile> odd =
+        OddAnswers.among(input.files()).or(TextLeads.unsure(input.files())).or(wanted);
     Predicate<NamedFile> readOtherwise =
         file ->
             OptionsInForce.any(forOutputs)

@@ -17,7 +17,6 @@ import java.util.Objects;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
-import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
@@ -58,7 +57,7 @@ final class Archive {
       if (ZipArchiveInputStream.matches(start, start.length)) {
         unzip(file);
       } else if (GzipCompressorInputStream.matches(start, start.length)) {
-        untar(new BufferedInputStream(new GZIPInputStream(in)));
+        untar(new BufferedInputStream(new GzipCompressorInputStream(in, true)));
       } else {
         untar(in);
       }

@@ -132,6 +132,7 @@ record Specimen(String path, byte[] content, TextOptions options) {
     return summary.hasVerdict()
         ? summary.toBuilder()
             .clearLeadsOmitMarkers()
+            .clearLeadsCountCodes()
             .setVerdict(summary.getVerdict().toBuilder().clearPlainHead())
             .build()
         : summary;

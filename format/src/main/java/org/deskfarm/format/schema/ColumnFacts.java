@@ -41,9 +41,12 @@ public final class ColumnFacts {
 
   public static Set<ValueTrait> traitsOf(TypedColumn column) {
     Set<ValueTrait> found = EnumSet.allOf(ValueTrait.class);
-    found.removeIf(
-        each -> each == ValueTrait.UNRECOGNIZED || (column.getTraits() & bit(each)) == 0);
+    found.removeIf(each -> each == ValueTrait.UNRECOGNIZED || !has(column, each));
     return found;
+  }
+
+  static boolean has(TypedColumn column, ValueTrait trait) {
+    return (column.getTraits() & bit(trait)) != 0;
   }
 
   /** Names or notes, among which a number or a date is just another text. */

@@ -22,6 +22,10 @@ public record Doubt(Allowed allowed, String cause, String cure) {
   private static final Set<ValueTrait> MOMENTS =
       EnumSet.of(ValueTrait.PLAIN_DATE, ValueTrait.PLAIN_TIME, ValueTrait.SPELLED_MOMENT);
 
+  /** Those of any value that is, or may be, a number or a date. */
+  static final Set<ValueTrait> FIGURES =
+      EnumSet.complementOf(EnumSet.of(ValueTrait.WORD, ValueTrait.CODED, ValueTrait.MANY_TEXTS));
+
   private static final Doubt UNTYPED =
       new Doubt(
           Allowed.MATCHING,

@@ -36,6 +36,12 @@ public final class Judgements {
     return file.hasSummary() && (declared || file.getSummary().getJudge() == VERSION);
   }
 
+  /** Whether a schema that is found now may take the place of its own. */
+  public static boolean mayBeRevised(ManifestOrBuilder file) {
+    return !isCurrent(file)
+        || (file.getSummary().getLeadsOmitMarkers() && !file.getSummary().getLeadsCountCodes());
+  }
+
   /** Whether jobs go by a verdict of earlier rules. */
   public static boolean hasOutdatedVerdict(ManifestOrBuilder file) {
     return file.getSummary().getVerdict().getDelimiter() != 0 && !isCurrent(file);

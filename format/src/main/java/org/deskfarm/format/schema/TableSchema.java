@@ -133,6 +133,7 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
     summary.addAllRanges(ValueRanges.pack(types, columns.stream().map(Widening::range).toList()));
     summary
         .setLeadsOmitMarkers(first.getSummary().getLeadsOmitMarkers())
+        .setLeadsCountCodes(first.getSummary().getLeadsCountCodes())
         .addAllTextLeads(
             TextLeads.pack(columns.stream().mapToLong(Widening::textLead), summary.getRows()));
 

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins one column of many files, or of one file's splits, whatever their order. */
 final class Widening {
+  /** A file that has so many more numbers than texts is one of numbers. Fewer are strays. */
+  private static final int FILE_OF_NUMBERS = 3;
+
   private final String name;
   private final ColumnFacts facts = new ColumnFacts();
 
@@ -35,8 +38,8 @@ final class Widening {
   /** Release 0.5.0 judged some file, and counted its markers as texts. */
   private boolean leadMayBeMarkers;
 
-  /** Some file has more numbers and dates than texts. */
-  private boolean hasFileOfNumbers;
+  /** That of the file which has most numbers and dates beyond its texts, or 0. */
+  private long leastLead;
 
   Widening(String name) {
     this.name = name;
@@ -53,7 +56,7 @@ final class Widening {
         column.getType() == ColumnType.VARCHAR
             && column.getTraits() != 0
             && !file.summary().getLeadsOmitMarkers();
-    add(file, column, own, TextLeads.of(file.summary(), place), file.own().getParquet());
+    add(file, column, own, TextLeads.least(file.summary(), place, column), file.own().getParquet());
   }
 
   /** It never counts as text, since a folder's name may well stand for a missing number. */
@@ -83,7 +86,7 @@ final class Widening {
     boolean declaredText = column.getType() == ColumnType.VARCHAR && column.getTraits() == 0;
     long lead = declaredText ? 0 : ownLead;
     textLead += lead;
-    hasFileOfNumbers |= lead < 0;
+    leastLead = Math.min(leastLead, lead);
     examples.putIfAbsent(ColumnTypes.spell(column), file.file().getPath());
     typedInParquet |= parquet && column.getType() != ColumnType.VARCHAR;
     rangeKnown &= own.isPresent();
@@ -134,7 +137,9 @@ final class Widening {
   /** Only a whole table can be weighed, since one more file may turn the scale. */
   private ColumnFacts weighed() {
     boolean leadHolds =
-        !leadMayBeMarkers || (facts.has(ValueTrait.MANY_TEXTS) && !hasFileOfNumbers);
+        leadMayBeMarkers
+            ? facts.has(ValueTrait.MANY_TEXTS) && leastLead == 0
+            : leastLead > -FILE_OF_NUMBERS;
     return textLead > 0 && leadHolds && facts.column().getType() == ColumnType.VARCHAR
         ? ColumnFacts.ofFreeText()
         : facts;

@@ -45,10 +45,11 @@ public final class InputNames {
       Pattern.compile(
           "(?is).*[:\\uF03A](Zone\\.Identifier|SmartScreen|encryptable)([:\\uF03A]\\$DATA)?");
 
-  /** Shortcuts, Office's backups and unfinished downloads: each stands for data that isn't read. */
+  /** Shortcuts, editors' backups and unfinished downloads: each stands for data that isn't read. */
   private static final Set<String> STAND_IN_EXTENSIONS =
       Set.of(
           ".lnk",
+          ".bak",
           ".xlk",
           ".wbk",
           ".crdownload",
@@ -58,10 +59,11 @@ public final class InputNames {
           "._copying_");
 
   /**
-   * Browsers add these to a file's own ending. After a bare number, as Dask has them, they are
-   * data.
+   * Browsers and editors add these to a file's own ending. After a bare number, as Dask has them,
+   * they are data.
    */
-  private static final Set<String> UNFINISHED_EXTENSIONS = Set.of(".part", ".download");
+  private static final Set<String> ADDED_EXTENSIONS =
+      Set.of(".part", ".download", ".orig", ".save");
 
   private static final Pattern TWO_EXTENSIONS =
       Pattern.compile("(?s).*\\.(?!\\d+\\.)[^.]+\\.[^.]+");
@@ -88,6 +90,13 @@ public final class InputNames {
    * replaced, or were never committed.
    */
   public static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie", "_spark_metadata");
+
+  /** Iceberg's log has no hidden name, and is told by the files in it. */
+  public static final String ICEBERG_FOLDER = "metadata";
+
+  private static final Pattern ICEBERG_LOG =
+      Pattern.compile(
+          "(?s)(.*/|)metadata/(v\\d+|\\d+-[\\da-f-]+)(\\.gz)?\\.metadata\\.json(\\.gz)?");
 
   /** What a job does with a name. */
   public enum Kind {
@@ -119,8 +128,9 @@ public final class InputNames {
         name.startsWith("_")
             || name.startsWith(".")
             || name.endsWith("~")
+            || (name.startsWith("#") && name.endsWith("#"))
             || SERVERS_FOLDERS.contains(lower)
-            || (isOfDownload(extension) && TWO_EXTENSIONS.matcher(name).matches());
+            || (isAdded(extension) && TWO_EXTENSIONS.matcher(name).matches());
     return hidden || STAND_IN_EXTENSIONS.contains(extension) ? Kind.HIDDEN : Kind.INPUT;
   }
 
@@ -129,8 +139,8 @@ public final class InputNames {
     return kindOf(name) == Kind.LITTER || SERVERS_FOLDERS.contains(name.toLowerCase(Locale.ROOT));
   }
 
-  private static boolean isOfDownload(String extension) {
-    return UNFINISHED_EXTENSIONS.contains(extension)
+  private static boolean isAdded(String extension) {
+    return ADDED_EXTENSIONS.contains(extension)
         || (extension.length() == RANDOM_EXTENSION_LENGTH
             && RANDOM_EXTENSION.matcher(extension).matches());
   }
@@ -141,7 +151,10 @@ public final class InputNames {
    */
   public static @Nullable String objectionToLeavingOut(Collection<String> hidden) {
     return hidden.stream()
-        .filter(path -> TABLE_LOGS.stream().anyMatch(log -> (path + "/").contains("/" + log + "/")))
+        .filter(
+            path ->
+                isOfIceberg(path)
+                    || TABLE_LOGS.stream().anyMatch(log -> (path + "/").contains("/" + log + "/")))
         .findFirst()
         .map(
             log ->
@@ -150,6 +163,11 @@ public final class InputNames {
                     + " export the table, or name each file to read, with no wildcard")
         .or(() -> CommitMarkers.objection(hidden))
         .orElse(null);
+  }
+
+  /** Whether it is a version of an Iceberg table, which is the folder two above it. */
+  public static boolean isOfIceberg(String path) {
+    return path.contains(".metadata.json") && ICEBERG_LOG.matcher(path).matches();
   }
 
   public static boolean isInput(String name) {

@@ -6,11 +6,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.ColumnDoubt;
 import org.deskfarm.format.wire.ColumnDoubt.Allowed;
 import org.deskfarm.format.wire.PlanColumn;
@@ -79,6 +82,14 @@ public final class DoubtfulColumns {
   /** No number or date is spelled as NA and #DIV/0! are. */
   private static final Pattern WORD = Pattern.compile("\\P{Nd}*|#.*");
 
+  private static final Set<Kind> NO_FIGURES =
+      Set.of(Kind.VARCHAR, Kind.BOOLEAN, Kind.UUID, Kind.BLOB);
+
+  private static final String UNITED =
+      " has numbers or dates, and a UNION or the like makes text of them, since they meet a column"
+          + " of text. They would be compared by the alphabet. Put the text's files with --null if"
+          + " a word marks a missing value, as in --null NA. Or cast either side in the query.";
+
   private record Doubted(Allowed allowed, String refusal) {}
 
   /** By the ids of the plan's columns. */
@@ -92,6 +103,12 @@ public final class DoubtfulColumns {
 
   private final Set<Integer> firstCorrelated;
 
+  /** Whether text that a cast makes of numbers or dates is in doubt too. */
+  private final boolean doubtsCasts;
+
+  /** By their ids, the scanned columns and their tables, for the user. */
+  private final Map<Integer, String> origins = new HashMap<>();
+
   /** The first that was met. */
   private @Nullable Doubted misused;
 
@@ -99,12 +116,17 @@ public final class DoubtfulColumns {
   private @Nullable Doubted castAndCompared;
 
   private DoubtfulColumns(ReadPlan read, String statement) {
+    this(read, statement, false);
+  }
+
+  private DoubtfulColumns(ReadPlan read, String statement, boolean doubtsCasts) {
+    this.doubtsCasts = doubtsCasts;
     QueryPlan plan = read.plan();
     firstCorrelated = read.correlated();
     for (PlanNode node : plan.getNodesList()) {
       if (node.hasScan()) {
         scan(node, plan.getTables(node.getScan().getTable()), statement);
-      } else if (!doubted.isEmpty()) {
+      } else if (doubtsCasts || !doubted.isEmpty()) {
         follow(node);
       }
     }
@@ -121,6 +143,38 @@ public final class DoubtfulColumns {
     if (columns.castAndCompared != null && !isSound(trial, statement)) {
       throwFor(columns.castAndCompared);
     }
+  }
+
+  /**
+   * Refuses to put in order the numbers or dates that a set operation has made text of. The
+   * optimiser may have moved its cast anywhere, so each one that wasn't written counts.
+   *
+   * @param dueToText whether they meet other text than constants, such as 'Total'
+   * @return why the answer can't be stored, if it has such text
+   */
+  static Optional<String> refuseMisuseOfUnited(
+      ReadPlan plan, Supplier<ReadPlan> trial, BooleanSupplier dueToText) {
+    if (new DoubtfulColumns(plan, "", true).ofUnion(plan).findAny().isEmpty()) {
+      return Optional.empty();
+    }
+    ReadPlan labelled;
+    try {
+      labelled = trial.get();
+    } catch (RefusedStatementException _) {
+      labelled = plan;
+    }
+    var columns = new DoubtfulColumns(labelled, "", true);
+    Optional<Doubted> first =
+        columns.ofUnion(labelled).findFirst().filter(_ -> dueToText.getAsBoolean());
+    throwFor(first.filter(each -> each.equals(columns.misused)).orElse(null));
+    return first.map(Doubted::refusal);
+  }
+
+  private Stream<Doubted> ofUnion(ReadPlan read) {
+    return Stream.concat(
+            Stream.ofNullable(misused),
+            read.plan().getResultsList().stream().flatMap(each -> Stream.ofNullable(of(each))))
+        .filter(doubt -> doubt.refusal.endsWith(UNITED));
   }
 
   private static boolean isSound(Supplier<ReadPlan> trial, String statement) {
@@ -149,6 +203,9 @@ public final class DoubtfulColumns {
 
   /** Refuses an answer that has a doubtful column, since stored it would be text like any other. */
   public static void refuseStoring(QueryPlan plan) {
+    if (!plan.getUnstorable().isEmpty()) {
+      throw new RefusedStatementException(plan.getUnstorable());
+    }
     var columns = new DoubtfulColumns(new ReadPlan(plan, Set.of()), "");
     plan.getResultsList().forEach(column -> throwFor(columns.of(column)));
   }
@@ -169,6 +226,9 @@ public final class DoubtfulColumns {
   }
 
   private void scan(PlanNode node, QueryTable table, String statement) {
+    for (int at = 0; doubtsCasts && at < table.getColumnsCount(); at++) {
+      origins.put(node.getMade(at).getId(), name(table, at));
+    }
     for (ColumnDoubt doubt : table.getDoubtsList()) {
       boolean byName = doubt.getAllowed() == Allowed.UNNAMED;
       if (!byName || isNamed(table, doubt, statement)) {
@@ -283,7 +343,11 @@ public final class DoubtfulColumns {
     switch (value.getForm()) {
       case IS_NULL, IS_NOT_NULL -> require(Allowed.PRINTING, doubt);
       case CAST, TRY_CAST -> {
-        if (value.getType().getKind() == Kind.VARCHAR || isNested(value)) {
+        if (doubtsCasts && makesTextOfFigures(value)) {
+          PlanExpression cast = arguments.getFirst();
+          String name = cast.hasColumn() ? origins.get(cast.getColumn()) : null;
+          return new Doubted(Allowed.MATCHING, (name == null ? "A column" : name) + UNITED);
+        } else if (value.getType().getKind() == Kind.VARCHAR || isNested(value)) {
           return doubt;
         }
         require(Allowed.CASTING, doubt);
@@ -402,6 +466,12 @@ public final class DoubtfulColumns {
     return other.allowed.getNumber() > one.allowed.getNumber() ? other : one;
   }
 
+  private static boolean makesTextOfFigures(PlanExpression cast) {
+    return cast.getType().getKind() == Kind.VARCHAR
+        && !NO_FIGURES.contains(cast.getArguments(0).getType().getKind())
+        && !isNested(cast.getArguments(0));
+  }
+
   private static boolean isNested(PlanExpression value) {
     return value.getType().getMembersCount() > 0;
   }
@@ -414,8 +484,10 @@ public final class DoubtfulColumns {
   }
 
   private static String refusal(QueryTable table, ColumnDoubt doubt) {
-    return "The column %s of %s %s"
-        .formatted(
-            table.getColumns(doubt.getColumn()).getName(), table.getPath(), doubt.getReason());
+    return name(table, doubt.getColumn()) + " " + doubt.getReason();
+  }
+
+  private static String name(QueryTable table, int column) {
+    return "The column " + table.getColumns(column).getName() + " of " + table.getPath();
   }
 }

@@ -3,6 +3,7 @@ package org.deskfarm.sql.plan;
 import static org.deskfarm.sql.plan.ParsedStatement.word;
 
 import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.query.SqlTypes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives types to the columns that have no values. Each is text, as in DuckDB, unless the statement
@@ -32,6 +34,8 @@ final class EmptyColumns {
 
   private static final Set<String> SET_OPERATIONS =
       Set.of("logical_union", "logical_except", "logical_intersect", "logical_recursive_cte");
+
+  private static final String OPERAND = "operand ";
 
   private final String statement;
   private final SyntaxTrees trees;
@@ -153,12 +157,38 @@ final class EmptyColumns {
       if (operands.get(operand).get("expressions") instanceof JsonArray items) {
         for (int at = 0; at < items.size(); at++) {
           if (isCastToText(items.get(at).getAsJsonObject())) {
-            casts.put("operand " + operand + ", column " + at, 1);
+            casts.put(OPERAND + operand + ", column " + at, 1);
           }
         }
       }
     }
     return plan.map(_ -> casts);
+  }
+
+  /** Whether a set operation would make text of an operand even if its constants were NULL. */
+  static boolean unitesWithText(String statement, SyntaxTrees trees) {
+    JsonObject tree =
+        trees.edit(
+            trees.parse(statement),
+            (_, node) -> {
+              withoutConstants(node.get("select_list"), trees);
+              withoutConstants(node.get("values"), trees);
+              return node;
+            });
+    return castsToText(StatementText.withBareValues(trees.print(tree)), trees)
+        .map(casts -> casts.keySet().stream().anyMatch(place -> place.startsWith(OPERAND)))
+        .orElse(true);
+  }
+
+  private static void withoutConstants(@Nullable JsonElement items, SyntaxTrees trees) {
+    if (items instanceof JsonArray list) {
+      for (int at = 0; at < list.size(); at++) {
+        withoutConstants(list.get(at), trees);
+        if (list.get(at) instanceof JsonObject item && word(item, "class").equals("constant")) {
+          list.set(at, trees.wrap(item, "NULL"));
+        }
+      }
+    }
   }
 
   private static boolean isCastToText(JsonObject node) {
@@ -234,7 +264,7 @@ final class EmptyColumns {
     return column.getName().toLowerCase(Locale.ROOT);
   }
 
-  private static boolean unites(QueryPlan plan) {
+  static boolean unites(QueryPlan plan) {
     return plan.getNodesList().stream()
         .anyMatch(each -> each.hasSetOperation() || each.hasRecursion());
   }

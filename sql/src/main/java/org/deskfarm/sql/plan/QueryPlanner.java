@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.PlanExpression;
@@ -122,13 +123,15 @@ public final class QueryPlanner implements AutoCloseable {
       QueryPlan bare = plan.build();
       ReadPlan read = read(StatementText.withSharedTables(bound, parsed::readsOnce), plan);
       LeafReader.refuseUnreadable(read.plan());
-      DoubtfulColumns.refuseMisuse(
-          read,
-          statement,
-          () ->
-              read(
-                  new LabelledStatement(trees(), bound, Set.of()).trial(Map.of(), Set.of()),
-                  bare.toBuilder()));
+      Supplier<String> labelled =
+          () -> new LabelledStatement(trees(), bound, Set.of()).trial(Map.of(), Set.of());
+      Supplier<ReadPlan> trial = () -> read(labelled.get(), bare.toBuilder());
+      DoubtfulColumns.refuseMisuse(read, statement, trial);
+      if (EmptyColumns.unites(read.plan())) {
+        DoubtfulColumns.refuseMisuseOfUnited(
+                read, trial, () -> EmptyColumns.unitesWithText(labelled.get(), trees()))
+            .ifPresent(plan::setUnstorable);
+      }
       refuseNestedRounds(plan.build());
       return plan.build();
     } finally {

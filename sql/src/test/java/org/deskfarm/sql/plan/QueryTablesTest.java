@@ -116,6 +116,36 @@ class QueryTablesTest {
             });
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT max(v) FROM (SELECT n v FROM '/t' UNION ALL SELECT code FROM '/t')           => refused
+          SELECT n FROM (SELECT n, n v FROM '/t' UNION ALL SELECT 1, code FROM '/t') WHERE v > '5' => refused
+          SELECT code FROM '/t' UNION SELECT day FROM '/t' ORDER BY 1 LIMIT 1                 => refused
+          SELECT sum(n) v FROM '/t' UNION ALL BY NAME SELECT trim(code) v FROM '/t' ORDER BY v => refused
+          SELECT n FROM '/t' UNION SELECT code FROM '/t'                                      => printed
+          SELECT sum(TRY_CAST(v AS INT)) FROM (SELECT n v FROM '/t' UNION ALL SELECT code FROM '/t') => stored
+          SELECT n::VARCHAR FROM '/t' UNION ALL SELECT code FROM '/t' ORDER BY 1              => stored
+          SELECT 'n' || n FROM '/t' UNION ALL SELECT code FROM '/t' ORDER BY 1                => stored
+          SELECT n, code FROM '/t' UNION ALL SELECT 'Total', 'all' ORDER BY 1                 => stored
+          SELECT n::VARCHAR, n FROM '/t' UNION ALL VALUES ('a', 'Total') ORDER BY 2           => stored
+          SELECT code FROM '/t' UNION ALL SELECT 0 ORDER BY 1                                 => stored
+          """)
+  void numbersThatAUnionMakesTextOfAreInDoubt(String statement, String outcome) {
+    columns.addAllColumns(ColumnTypes.parse("n BIGINT, day DATE"));
+    switch (outcome) {
+      case "refused" -> assertThatThrownBy(() -> plan(statement)).hasMessageContaining("--null");
+      case "printed" -> {
+        QueryPlan plan = plan(statement);
+        assertThatThrownBy(() -> DoubtfulColumns.refuseStoring(plan)).hasMessageContaining("UNION");
+      }
+      default -> DoubtfulColumns.refuseStoring(plan(statement));
+    }
+  }
+
   @Test
   void anOutputDoesNotEraseADoubt() {
     columns

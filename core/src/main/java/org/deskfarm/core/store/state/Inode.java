@@ -118,7 +118,7 @@ public final class Inode {
     return manifest != null
         && !isKeptState()
         && manifest.start() == start
-        && !Judgements.isCurrent(manifest.head());
+        && Judgements.mayBeRevised(manifest.head());
   }
 
   /** Gives one to the file with these names. */

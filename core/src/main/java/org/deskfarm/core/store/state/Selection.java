@@ -103,7 +103,8 @@ public final class Selection {
     InputNames.Kind kind = InputNames.kindOf(name);
     if (kind == InputNames.Kind.HIDDEN) {
       leftOut.add(Paths.join(folder, name));
-    } else if (CommitMarkers.isName(name)) {
+    } else if (CommitMarkers.isName(name)
+        || (name.contains(".json") && InputNames.isOfIceberg(Paths.join(folder, name)))) {
       tableLogs.add(Paths.join(folder, name));
     }
     return kind == InputNames.Kind.INPUT;
@@ -245,6 +246,9 @@ public final class Selection {
         if (InputNames.isInput(part)) {
           addLogs(folder.path(), folder.node(), logsPassed);
         }
+        if (!part.equals(InputNames.ICEBERG_FOLDER)) {
+          addIcebergLog(folder.path(), folder.node(), logsPassed);
+        }
         List<Spot> children =
             !whole && NamePattern.isPattern(part) && TableFolder.is(folder.node())
                 ? List.of()
@@ -348,12 +352,27 @@ public final class Selection {
     }
   }
 
+  private static void addIcebergLog(String path, Inode folder, List<String> logs) {
+    Inode log = folder.children().get(InputNames.ICEBERG_FOLDER);
+    if (log == null || path.equals(Paths.ROOT)) {
+      return;
+    }
+    for (String name : log.children().keySet()) {
+      WorkBudget.spend(MATCH_STEPS);
+      String version = Paths.join(Paths.join(path, InputNames.ICEBERG_FOLDER), name);
+      if (InputNames.isOfIceberg(version)) {
+        logs.add(version);
+        return;
+      }
+    }
+  }
+
   private void noteLogsAbove(String typed, NavigableMap<String, Spot> found, List<String> logs) {
     String first = found.firstKey();
     boolean outright =
         base(typed, first).equals(first) && !found.firstEntry().getValue().node().isFolder();
     for (String log : outright ? List.<String>of() : logs) {
-      String table = Paths.parent(log) + "/";
+      String table = Paths.parent(InputNames.isOfIceberg(log) ? Paths.parent(log) : log) + "/";
       String below = found.ceilingKey(table);
       if (below != null && below.startsWith(table)) {
         tableLogs.add(log);

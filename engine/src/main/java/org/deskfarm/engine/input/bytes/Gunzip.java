@@ -18,6 +18,7 @@ final class Gunzip extends GZIPInputStream {
 
   private final Packed packed;
   private long countAtLastFill;
+  private boolean reading;
 
   Gunzip(InputStream packed) throws IOException {
     this(new Packed(packed));
@@ -36,7 +37,19 @@ final class Gunzip extends GZIPInputStream {
 
   @Override
   public int read(byte[] into, int offset, int length) throws IOException {
-    int count = super.read(into, offset, length);
+    // The JDK calls this again at each member's end, so many empty ones would overflow the stack.
+    if (reading || length == 0) {
+      return 0;
+    }
+    int count = 0;
+    reading = true;
+    try {
+      while (count == 0) {
+        count = super.read(into, offset, length);
+      }
+    } finally {
+      reading = false;
+    }
     if (count < 0) {
       packed.transferTo(OutputStream.nullOutputStream());
       long end = countAtLastFill - inf.getRemaining() + TRAILER_BYTES;

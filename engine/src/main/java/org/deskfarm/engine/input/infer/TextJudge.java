@@ -337,6 +337,7 @@ final class TextJudge {
       summary.setRows(rows).addAllRanges(ValueRanges.pack(columns.getColumnsList(), ranges));
       summary
           .setLeadsOmitMarkers(true)
+          .setLeadsCountCodes(true)
           .addAllTextLeads(
               TextLeads.pack(Arrays.stream(surveys).mapToLong(each -> each.textLead(rows)), rows));
     }

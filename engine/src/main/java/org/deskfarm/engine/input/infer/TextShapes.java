@@ -70,7 +70,8 @@ final class TextShapes {
 
   /** Counts the {@link #PLAIN} text that the judge has just seen. It uses the judge again. */
   void add(Text field, ValueJudge judge) {
-    int weight = weigh(field, judge.trait);
+    ValueTrait trait = judge.trait;
+    int weight = weigh(field, trait);
     lead += weight;
     if (judge.trait == ValueTrait.UNTYPED_OR_CODE
         || UntypedSpellings.mayBeSmallAmount(TypedValue.string(field).strip())) {
@@ -90,7 +91,7 @@ final class TextShapes {
     boolean alwaysText = coded && isPlainText(dated, judge);
     if (judge.trait == ValueTrait.UNTYPED_OR_CODE) {
       rememberLookalike(field, weight);
-    } else if (alwaysText && weigh(Text.of(dated), judge.trait) == weight) {
+    } else if (alwaysText && judge.trait == trait && weigh(Text.of(dated), trait) == weight) {
       if (known.length == 0) {
         known = new long[1 << REMEMBERED_BITS];
         knownWeights = new byte[known.length];
@@ -106,8 +107,8 @@ final class TextShapes {
   }
 
   /**
-   * Of a {@link #PLAIN} value: 1 for text, and -1 for a number or a date that no type keeps. A
-   * marker has 0, and so has a code that is also how amounts are written, as 00950 and EUR950 are.
+   * Of a {@link #PLAIN} value: 1 for text, and 0 for a marker. A number or a date that no type
+   * keeps has -1, and so has a code that is also how amounts are written, as 00950 and EUR950 are.
    */
   static int weigh(Text field, ValueTrait trait) {
     String value = TypedValue.string(field).strip();
@@ -115,11 +116,10 @@ final class TextShapes {
         || trait == ValueTrait.UNTYPED_OR_CODE
         || UntypedSpellings.mayBeSmallAmount(value)) {
       return -1;
+    } else if (MissingMarkers.include(field)) {
+      return 0;
     }
-    return MissingMarkers.include(field)
-            || (trait == ValueTrait.CODED && UntypedSpellings.mayBeAmountOrDate(value))
-        ? 0
-        : 1;
+    return trait == ValueTrait.CODED && UntypedSpellings.mayBeAmountOrDate(value) ? -1 : 1;
   }
 
   /** Counts texts whose kinds are known already, or no longer matter. */

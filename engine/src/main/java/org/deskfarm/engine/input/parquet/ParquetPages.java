@@ -185,12 +185,6 @@ final class ParquetPages {
   /** It holds until the next call. */
   PageValues decode(@Nullable ParquetBatch entries) throws IOException {
     Located page = requireNonNull(current);
-    if (column.type() == PhysicalType.BOOLEAN
-        || !(usesDictionary() || encoding() == Encoding.PLAIN)) {
-      return new LibraryPage(
-          new PageDecoder(chunk, column, context.decompressorFactory())
-              .decodePage(read(page.start, page.length()), null));
-    }
     content = content(page, content);
     int size = page.header.uncompressedPageSize();
     DataPageHeaderV2 second = page.header.dataPageHeaderV2();
@@ -202,13 +196,15 @@ final class ParquetPages {
     }
     // The second version may leave them out if there is no null.
     boolean marksNulls = optional && (to > from || second == null);
-    return new PlainPage(
-        column,
-        content,
-        to,
-        size,
-        marksNulls ? new HybridRuns(content, from, to, 1) : null,
-        usesDictionary() ? entries : null);
+    HybridRuns nulls = marksNulls ? new HybridRuns(content, from, to, 1) : null;
+    if (column.type() == PhysicalType.BOOLEAN
+        || !(usesDictionary() || encoding() == Encoding.PLAIN)) {
+      new PageLayout(content, to, size).require(column, encoding(), values(), nulls);
+      return new LibraryPage(
+          new PageDecoder(chunk, column, context.decompressorFactory())
+              .decodePage(read(page.start, page.length()), null));
+    }
+    return new PlainPage(column, content, to, size, nulls, usesDictionary() ? entries : null);
   }
 
   void release() {

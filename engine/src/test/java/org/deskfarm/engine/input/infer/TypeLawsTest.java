@@ -17,6 +17,7 @@ import org.deskfarm.engine.input.feed.FedRows;
 import org.deskfarm.engine.input.scan.Records;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.schema.TextLeads;
 import org.deskfarm.format.wire.FoundSchema;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
@@ -57,7 +58,7 @@ class TypeLawsTest {
   }
 
   @Test
-  void namesOutweighNumbersOfOtherFilesAsTheyDoTheirOwn() throws IOException {
+  void namesOutweighNumbersOfOtherFilesUnlessOneIsAFileOfNumbers() throws IOException {
     List<String> names = IntStream.range(1, 40).mapToObj("a"::repeat).toList();
     for (int round = 0; round < 300; round++) {
       List<String> others = new ArrayList<>();
@@ -70,7 +71,15 @@ class TypeLawsTest {
           verdictOfFiles(List.of(List.of(parts.stream().flatMap(List::stream).toList())));
       assertThat(verdictOfFiles(List.of(parts))).as("splits %s", parts).isEqualTo(whole);
       var files = cut(parts).stream().filter(file -> !file.isEmpty()).toList();
-      assertThat(verdictOfFiles(files)).as("files %s", parts).isEqualTo(whole);
+      boolean fileOfNumbers =
+          files.stream()
+              .map(file -> file.stream().flatMap(List::stream).toList())
+              .anyMatch(file -> count(file, "[0-9.]+") >= count(file, "[a-zG]+") + 3);
+      if (fileOfNumbers) {
+        assertThat(verdictOfFiles(files)).as("files %s", files).isNotEqualTo("VARCHAR 0");
+      } else {
+        assertThat(verdictOfFiles(files)).as("files %s", files).isEqualTo(whole);
+      }
     }
   }
 
@@ -98,19 +107,34 @@ class TypeLawsTest {
         List.of("NA", "n/a", "NULL", "Nil", "Unknown", "#N/A", "#DIV/0!", "?", "0000-00-00", "");
     List<String> figures =
         List.of("7", "12.5", "2024-05-07", "31/01/2024", "1,250", "9.5%", "EUR 900");
+    List<String> likeCodes = List.of("+950", "EUR950", "00950");
     List<String> names = IntStream.range(1, 40).mapToObj("ab"::repeat).toList();
     for (int round = 0; round < 500; round++) {
       List<String> values = new ArrayList<>(round % 5 == 0 ? names : List.of());
       Stream.generate(() -> any(words)).limit(random.nextInt(8)).forEach(values::add);
       int texts = values.size();
       int others = Math.max(1, texts + random.nextInt(-3, 4));
-      Stream.generate(() -> any(figures)).limit(others).forEach(values::add);
+      int plain = random.nextInt(1, others + 1);
+      Stream.generate(() -> any(figures)).limit(plain).forEach(values::add);
+      Stream.generate(() -> any(likeCodes)).limit(others - plain).forEach(values::add);
       Stream.generate(() -> any(markers)).limit(random.nextInt(30)).forEach(values::add);
       values.add("NA");
       Collections.shuffle(values, random);
-      assertThat(verdictOfFiles(cut(values).stream().map(this::cut).toList()).equals("VARCHAR 0"))
-          .as("%s", values)
-          .isEqualTo(texts > others);
+      List<List<String>> files = cut(values);
+      boolean fileOfNumbers =
+          files.stream()
+              .anyMatch(
+                  file ->
+                      file.stream()
+                              .filter(v -> figures.contains(v) || likeCodes.contains(v))
+                              .count()
+                          >= file.stream()
+                                  .filter(v -> words.contains(v) || names.contains(v))
+                                  .count()
+                              + 3);
+      assertThat(verdictOfFiles(files.stream().map(this::cut).toList()).equals("VARCHAR 0"))
+          .as("%s", files)
+          .isEqualTo(texts > others && !fileOfNumbers);
     }
   }
 
@@ -121,6 +145,23 @@ class TypeLawsTest {
     earlier.getManifestBuilder().getSummaryBuilder().clearLeadsOmitMarkers();
     assertThat(field(List.of(words)).doubt()).isEmpty();
     assertThat(field(List.of(earlier.build())).doubt()).isPresent();
+  }
+
+  @Test
+  void theCodesThatTheLastReleasePassedOverMayHaveBeenAmounts() throws IOException {
+    for (int empty : List.of(0, 9)) {
+      List<String> values = new ArrayList<>(Collections.nCopies(9, "P7"));
+      values.add("12.5");
+      values.addAll(Collections.nCopies(empty, ""));
+      NamedFile words = TypesTest.judged(text(values), HEADED);
+      NamedFile.Builder earlier = words.toBuilder();
+      earlier.getManifestBuilder().getSummaryBuilder().clearLeadsCountCodes();
+      assertThat(field(List.of(words)).doubt()).isEmpty();
+      assertThat(TextLeads.unsure(List.of(words)).test(words)).isFalse();
+      assertThat(field(List.of(earlier.build())).doubt().isPresent()).isEqualTo(empty > 0);
+      assertThat(TextLeads.unsure(List.of(earlier.build())).test(earlier.build()))
+          .isEqualTo(empty > 0);
+    }
   }
 
   @Test
@@ -347,6 +388,10 @@ class TypeLawsTest {
               .build());
     }
     return verdict(field(files));
+  }
+
+  private static long count(List<String> values, String pattern) {
+    return values.stream().filter(value -> value.matches(pattern)).count();
   }
 
   private List<String> someValues() {

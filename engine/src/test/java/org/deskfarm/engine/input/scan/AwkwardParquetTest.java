@@ -30,6 +30,8 @@ import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * On the files that {@code make_awkward.py} wrote. Where a refusal is right too, it names the
@@ -180,6 +182,19 @@ class AwkwardParquetTest {
     long plain = bytesAllocatedToRead("paid");
 
     assertThat(bytesAllocatedToRead("paid.total")).as("bytes allocated").isLessThan(2 * plain);
+  }
+
+  /** The ranges are a page's marks of nulls, and the header of its deltas. */
+  @ParameterizedTest
+  @CsvSource({"flags,28,29", "deltas,30,41", "deltas,43,46"})
+  void aBitThatLeavesAPageMalformedChangesNoValue(String name, int first, int last)
+      throws IOException {
+    String sound = texts(file(name), "v").toString();
+    for (int bit = 8 * first; bit < 8 * (last + 1); bit++) {
+      byte[] damaged = file(name);
+      damaged[bit / 8] ^= (byte) (1 << (bit % 8));
+      assertReadOrRefused(() -> texts(damaged, "v"), sound, "in.parquet");
+    }
   }
 
   private static long bytesAllocatedToRead(String column) throws IOException {

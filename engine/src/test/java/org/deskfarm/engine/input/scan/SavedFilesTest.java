@@ -141,6 +141,15 @@ class SavedFilesTest {
   }
 
   @Test
+  void gzipMayHaveAnyNumberOfEmptyMembers() throws IOException {
+    String[] members = new String[100_000];
+    Arrays.fill(members, "");
+    members[1] = "full_name,paid\nZoë,12\n";
+    members[60_000] = "Al,-3\n";
+    assertThat(read(Records.gzip(members), DEFAULTS)).isEqualTo(VALUES);
+  }
+
+  @Test
   void malformedRowsGiveFileLineAndCause() {
     assertRefused("full_name,paid\n\"a\nb\",1\nc\n", "line 4: the row has 1 field instead of 2");
     assertRefused("full_name,paid\na,1,2\n", "line 2: the row has 3 fields instead of 2");
