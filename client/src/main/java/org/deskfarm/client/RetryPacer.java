@@ -2,8 +2,10 @@ package org.deskfarm.client;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.transfer.Transfers;
 
 /**
  * Paces the retries of something that failed for want of peers. It outlasts a new leader's wait for
@@ -45,7 +47,19 @@ public final class RetryPacer {
     }
   }
 
-  public void allowForWaking() {
+  /** As {@link #pause()} for an object that is out of reach, but longer if a holder is called. */
+  public boolean pauseFor(long object, Transfers transfers)
+      throws IOException, InterruptedException {
+    if (pause()) {
+      return true;
+    }
+    if (transfers.locate(List.of(object)).getWaking()) {
+      allowForWaking();
+    }
+    return pause();
+  }
+
+  private void allowForWaking() {
     limit = WAKING_LIMIT;
   }
 

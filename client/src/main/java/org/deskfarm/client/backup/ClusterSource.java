@@ -65,7 +65,7 @@ record ClusterSource(Requests requests, Transfers transfers) implements BackupSo
                 check.verify(whole.flip());
                 return whole;
               });
-    } while (fetched == null && patiently && patience.pause());
+    } while (fetched == null && patiently && patience.pauseFor(object.getId(), transfers));
     return fetched;
   }
 

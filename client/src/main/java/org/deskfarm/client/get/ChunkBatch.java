@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.deskfarm.client.RetryPacer;
 import org.deskfarm.format.text.Cut;
@@ -90,31 +91,43 @@ final class ChunkBatch {
 
   /** Waits briefly for a chunk that is out of reach, and then fails with its holders' names. */
   SealedChunks fetch(Transfers transfers) throws IOException, InterruptedException {
+    return new SealedChunks(
+        fetch(transfers, Part::piece),
+        (part, rejected) -> {
+          transfers.doubtCopies(part.file().getPath(), List.of(part.id()));
+          return transfers.fetchAnother(part.piece(), rejected);
+        });
+  }
+
+  /** Likewise, the vectors of those of these files that have dead rows. */
+  static Map<ObjectSlice, ByteBuffer> vectorsOf(List<NamedFile> files, Transfers transfers)
+      throws IOException, InterruptedException {
+    var batch = new ChunkBatch();
+    files.stream()
+        .filter(file -> file.getManifest().hasDeadRows())
+        .forEach(
+            file -> batch.add(new Part(0, file, file.getManifest().getDeadRows().getVector())));
+    return batch.parts.isEmpty()
+        ? Map.of()
+        : batch.fetch(transfers, part -> ObjectSlice.of(part.chunk()));
+  }
+
+  private Map<ObjectSlice, ByteBuffer> fetch(Transfers transfers, Function<Part, ObjectSlice> slice)
+      throws IOException, InterruptedException {
     Map<ObjectSlice, ByteBuffer> fetched = new HashMap<>();
     var patience = new RetryPacer();
     List<Part> missing = parts;
     while (true) {
-      List<ObjectSlice> pieces = missing.stream().map(Part::piece).distinct().toList();
+      List<ObjectSlice> pieces = missing.stream().map(slice).distinct().toList();
       fetched.putAll(
           transfers.fetchToMemory(pieces, Locations.getDefaultInstance(), _ -> {}).found());
-      missing = missing.stream().filter(part -> !fetched.containsKey(part.piece())).toList();
+      missing = missing.stream().filter(part -> !fetched.containsKey(slice.apply(part))).toList();
       if (missing.isEmpty()) {
-        return new SealedChunks(
-            fetched,
-            (part, rejected) -> {
-              transfers.doubtCopies(part.file().getPath(), List.of(part.id()));
-              return transfers.fetchAnother(part.piece(), rejected);
-            });
+        return fetched;
       }
-      if (!patience.pause()) {
-        Part first = missing.getFirst();
-        Locations known = transfers.locate(List.of(first.id()));
-        if (known.getWaking()) {
-          patience.allowForWaking();
-        }
-        if (!patience.pause()) {
-          throw whyMissing(first, known);
-        }
+      Part first = missing.getFirst();
+      if (!patience.pauseFor(first.id(), transfers)) {
+        throw whyMissing(first, transfers.locate(List.of(first.id())));
       }
     }
   }
@@ -129,7 +142,13 @@ final class ChunkBatch {
         Stream.concat(location.getAwayList().stream(), location.getPresentList().stream())
             .map(peer -> known.getPeers(peer).getName())
             .toList();
-    String chunk = path + " can't be read now: its chunk at byte " + part.chunk().getOffset();
+    boolean vector = part.chunk().equals(part.file().getManifest().getDeadRows().getVector());
+    String chunk =
+        path
+            + " can't be read now: "
+            + (vector
+                ? "the list of its deleted rows"
+                : "its chunk at byte " + part.chunk().getOffset());
     return holders.isEmpty()
         ? new ChunkLost(
             chunk + " has no sound copy on any PC, unless on one that is lost; see `deskfarm fsck`")

@@ -2,6 +2,7 @@ package org.deskfarm.client.get;
 
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -20,7 +21,6 @@ import org.deskfarm.client.Progress;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.object.SectionReader;
 import org.deskfarm.format.wire.Chunk;
-import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
@@ -117,29 +117,16 @@ public final class Download {
   /** The same files, of which any part of a table has its dead rows at hand. */
   public List<NamedFile> withVectors(List<NamedFile> files)
       throws IOException, InterruptedException {
-    List<ObjectSlice> wanted =
-        files.stream()
-            .map(NamedFile::getManifest)
-            .filter(Manifest::hasDeadRows)
-            .map(file -> ObjectSlice.of(file.getDeadRows().getVector()))
-            .toList();
-    if (wanted.isEmpty()) {
+    Map<ObjectSlice, ByteBuffer> found = ChunkBatch.vectorsOf(files, transfers);
+    if (found.isEmpty()) {
       return files;
     }
-    Map<ObjectSlice, ByteBuffer> found =
-        transfers.fetchToMemory(wanted, Locations.getDefaultInstance(), _ -> {}).found();
     List<NamedFile> ready = new ArrayList<>();
     for (NamedFile file : files) {
       NamedFile.Builder each = file.toBuilder();
       if (file.getManifest().hasDeadRows()) {
         Chunk vector = file.getManifest().getDeadRows().getVector();
-        ByteBuffer sealed = found.get(ObjectSlice.of(vector));
-        if (sealed == null) {
-          throw new IOException(
-              file.getPath()
-                  + ": which of its rows are deleted can't be read just now, since too many PCs are"
-                  + " away");
-        }
+        ByteBuffer sealed = requireNonNull(found.get(ObjectSlice.of(vector)));
         each.getManifestBuilder()
             .getDeadRowsBuilder()
             .setFetched(

@@ -305,7 +305,9 @@ public final class JobLeader implements SessionManager.Listener {
                 status.getStall().getChunks() == 0
                     ? List.of()
                     : JobStatusView.missingObjects(run, context.store),
-                run.awaitsWokenPcs()));
+                run.awaitsWokenPcs(),
+                job.taskMemory(),
+                job.spec.getAtOnce()));
       }
     }
     return appetites;

@@ -12,13 +12,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.TaskMemory;
+import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.leader.ObjectLocations;
 import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.core.store.state.Peers;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.PeerInfo;
@@ -32,10 +37,16 @@ import org.slf4j.LoggerFactory;
  * that they lack too. Just before the nightly job is due, all are woken.
  */
 public final class Waker {
-  /** A running job, and the objects that it needs and can't reach. It may await every PC. */
-  public record Appetite(JobStatus status, List<Long> missing, boolean awaitsAll) {
+  /**
+   * A running job, and the objects that it needs and can't reach. It may await every PC.
+   *
+   * @param taskMemory what a PC must allow to be of use to it
+   * @param atOnce the most tasks that it may run, or 0
+   */
+  public record Appetite(
+      JobStatus status, List<Long> missing, boolean awaitsAll, long taskMemory, int atOnce) {
     public Appetite(JobStatus status, List<Long> missing) {
-      this(status, missing, false);
+      this(status, missing, false, 0, 0);
     }
   }
 
@@ -64,6 +75,11 @@ public final class Waker {
    */
   private static final int CALLS_PER_PC = 3;
 
+  /** That leaves a whole day, and so a night, before a PC counts as lost. */
+  private static final long LONG_AWAY_MILLIS = Peers.LOST_AFTER_MILLIS * 2 / 3;
+
+  private static final long ROLL_CALL_MILLIS = 1_200_000;
+
   private static final long FORGOTTEN_MILLIS = 1_200_000;
 
   /** A job's pace is not judged sooner, and is taken to have got it this far at least. */
@@ -84,6 +100,7 @@ public final class Waker {
   private final WakeTrial trial;
   private long roundAt = Long.MIN_VALUE;
   private long remindAt = Long.MIN_VALUE;
+  private long rollCallAt = Long.MIN_VALUE;
 
   // When it began to wake PCs for a job that was due, and when it last did.
   private long aheadSince;
@@ -139,6 +156,9 @@ public final class Waker {
       if (ahead) {
         keepAllAwake();
       }
+      if (wakes && loop.now() >= rollCallAt) {
+        callThoseLongAway();
+      }
       if (trial.hasSucceeded(loop.now())) {
         log.info("PCs wake when they are called");
         store.sawWaking();
@@ -174,6 +194,17 @@ public final class Waker {
     }
   }
 
+  /** Or a long weekend would have the store give them up, and no job would know to call them. */
+  private void callThoseLongAway() {
+    rollCallAt = loop.now() + ROLL_CALL_MILLIS;
+    List<PeerInfo> overdue = new ArrayList<>(store.peersAwayFor(LONG_AWAY_MILLIS));
+    overdue.removeIf(peer -> sessionManager.isBarred(peer.getContact().getName()));
+    Collections.shuffle(overdue, loop.random());
+    overdue.stream()
+        .limit(CALLS_PER_ROUND)
+        .forEach(new WakeRelays(sessionManager.present(), loop.random())::wake);
+  }
+
   private void beginTrial() {
     List<PeerInfo> sleepers = new ArrayList<>(store.awayPeers());
     sleepers.removeIf(
@@ -192,7 +223,7 @@ public final class Waker {
     private final Set<String> rising = new HashSet<>();
     private final List<PeerInfo> chosen = new ArrayList<>();
     private final OfficePolicy policy = new OfficePolicy(sessionManager.policy());
-    private int risingSlots;
+    private final List<PeerInfo> risingPcs = new ArrayList<>();
     private int risingDisks;
 
     void play(List<Appetite> running, List<Long> awaited, boolean jobIsDue) {
@@ -201,23 +232,27 @@ public final class Waker {
           Stream.concat(running.stream().flatMap(job -> job.missing.stream()), awaited.stream())
               .toList());
       int holders = chosen.size();
-      int slots = sessionManager.present().stream().mapToInt(peer -> peer.info().getSlots()).sum();
-      double wanted =
-          jobIsDue
-              ? Double.MAX_VALUE
-              : running.stream()
-                  .mapToDouble(
-                      job -> job.awaitsAll ? Double.MAX_VALUE : slotsWanted(job.status, slots))
-                  .max()
-                  .orElse(0);
+      if (jobIsDue || running.stream().anyMatch(Appetite::awaitsAll)) {
+        callSlots(0, _ -> Double.MAX_VALUE);
+      }
+      // The jobs that need most memory come first, since their PCs serve the others too.
+      for (long memory :
+          running.stream().map(Appetite::taskMemory).distinct().sorted().toList().reversed()) {
+        callSlots(
+            memory,
+            slots ->
+                running.stream()
+                    .filter(job -> job.taskMemory >= memory)
+                    .mapToDouble(job -> slotsWanted(job, slots))
+                    .sum());
+      }
       long disks =
           sessionManager.present().stream()
               .filter(peer -> PeerRecord.takesCopies(peer.info()))
               .count();
       long disksWanted = Math.max(COPIES - disks, store.sleepersWanted());
       for (PeerInfo sleeper : List.copyOf(sleepers.values())) {
-        if ((policy.slotsAtWork(sleeper) > 0 && slots + risingSlots < wanted)
-            || (PeerRecord.takesCopies(sleeper) && risingDisks < disksWanted)) {
+        if (PeerRecord.takesCopies(sleeper) && risingDisks < disksWanted) {
           choose(sleeper.getContact().getName());
         }
       }
@@ -227,6 +262,27 @@ public final class Waker {
         var neighbours = new WakeRelays(sessionManager.present(), loop.random());
         chosen.forEach(neighbours::wake);
         noteWave();
+      }
+    }
+
+    /** Of PCs that allow so much memory. {@code wants} is told how many slots such PCs have now. */
+    private void callSlots(long memory, IntToDoubleFunction wants) {
+      Predicate<PeerInfo> fits = peer -> TaskMemory.allowance(peer) >= memory;
+      int present =
+          sessionManager.present().stream()
+              .map(Session::info)
+              .filter(fits)
+              .mapToInt(PeerInfo::getSlots)
+              .sum();
+      double lacking =
+          wants.applyAsDouble(present)
+              - present
+              - risingPcs.stream().filter(fits).mapToInt(policy::slotsAtWork).sum();
+      for (PeerInfo sleeper : List.copyOf(sleepers.values())) {
+        if (lacking > 0 && policy.slotsAtWork(sleeper) > 0 && fits.test(sleeper)) {
+          choose(sleeper.getContact().getName());
+          lacking -= policy.slotsAtWork(sleeper);
+        }
       }
     }
 
@@ -306,7 +362,7 @@ public final class Waker {
 
     private void expect(PeerInfo peer) {
       rising.add(peer.getContact().getName());
-      risingSlots += policy.slotsAtWork(peer);
+      risingPcs.add(peer);
       risingDisks += PeerRecord.takesCopies(peer) ? 1 : 0;
     }
 
@@ -325,12 +381,14 @@ public final class Waker {
   }
 
   /** As many as leave a newcomer work for as long as it took to rise, and no more than tasks. */
-  private static double slotsWanted(JobStatus job, int slots) {
+  private static double slotsWanted(Appetite appetite, int slots) {
+    JobStatus job = appetite.status;
     if (slots == 0) {
       return 1;
     }
     double tasks = (1 - job.getProgress()) * (job.getSplits() + job.getRanges());
-    return Math.min(tasks, slots * (millisLeft(job, slots) / RISING_MILLIS - 1));
+    double most = appetite.atOnce > 0 ? Math.min(tasks, appetite.atOnce) : tasks;
+    return Math.max(0, Math.min(most, slots * (millisLeft(job, slots) / RISING_MILLIS - 1)));
   }
 
   private static double millisLeft(JobStatus job, int slots) {

@@ -42,6 +42,9 @@ public interface ObjectLocations {
   /** The peers that are away and not lost. */
   List<PeerInfo> awayPeers();
 
+  /** Those that have been away for so long, whether or not they are lost. */
+  List<PeerInfo> peersAwayFor(long millis);
+
   /** What the log has learnt of the office's days. */
   AvailabilityHistory habits();
 

@@ -116,6 +116,14 @@ final class StoreForJobs implements ObjectLocations {
   }
 
   @Override
+  public List<PeerInfo> peersAwayFor(long millis) {
+    return catalogue.peers.all().stream()
+        .filter(peer -> !members.here(peer) && catalogue.peers.hasBeenAwayFor(peer, millis))
+        .map(peer -> peer.info)
+        .toList();
+  }
+
+  @Override
   public AvailabilityHistory habits() {
     return catalogue.habits;
   }

@@ -99,6 +99,15 @@ public final class Separation {
             level -> level.beside(holder, keepers) == 0 && level.places(keepers) < level.enough);
   }
 
+  /** Whether the keepers are all on one machine, switch or floor, and this other holder is not. */
+  public static boolean isLastElsewhere(List<PeerRecord> keepers, PeerRecord holder) {
+    long floor = keepers.getFirst().placeKeys().floor();
+    return Level.ALL.stream()
+            .anyMatch(level -> level.beside(holder, keepers) == 0 && level.places(keepers) == 1)
+        || (holder.placeKeys().floor() != floor
+            && keepers.stream().allMatch(keeper -> keeper.placeKeys().floor() == floor));
+  }
+
   /** Where one holder's copy may move to, while the {@code others} keep theirs. */
   public Predicate<PeerRecord> movesOf(long id, PeerRecord from, List<PeerRecord> others) {
     if (table.kind(id) != ObjectPurpose.PARITY) {

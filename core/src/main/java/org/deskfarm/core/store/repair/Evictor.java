@@ -33,6 +33,13 @@ final class Evictor {
   /** The search of a large disk is paid for with a rest, however much it finds. */
   private static final int SEARCHED_PER_MILLI = 10;
 
+  private enum Sacrifice {
+    EXTRA_COPIES,
+    PARITY,
+    /** A disk that kept these might have no room for another chunk's second machine. */
+    THIRD_MACHINES
+  }
+
   private final ObjectTable table;
   private final Members members;
   private final Headroom headroom;
@@ -90,7 +97,8 @@ final class Evictor {
     long[] held = table.objectsOf(member.peer);
     int searched = 0;
     Map<ParityGroup, Boolean> needless = new HashMap<>();
-    for (boolean parity : new boolean[] {false, true}) {
+    for (Sacrifice turn : Sacrifice.values()) {
+      boolean parity = turn == Sacrifice.PARITY;
       for (long id : held) {
         if (shortfall <= 0 || member.evicting == OBJECTS_PER_PEER) {
           return;
@@ -107,7 +115,8 @@ final class Evictor {
                 .toList();
         if (!parity
             && suffice(keepers)
-            && !Separation.needs(keepers, member.peer)
+            && !Separation.isLastElsewhere(keepers, member.peer)
+            && (turn == Sacrifice.THIRD_MACHINES || !Separation.needs(keepers, member.peer))
             && !isOnlyOneOffSite(member, keepers)) {
           shortfall -= table.size(id);
           trimmer.trim(member, id, keepers, begin(member, id));

@@ -103,13 +103,17 @@ public final class Peers {
     return gone.stream().filter(PeerRecord::uncallable).toList();
   }
 
+  public boolean hasBeenAwayFor(PeerRecord peer, long millis) {
+    return peer.away && clock.elapsed - peer.awaySince >= millis;
+  }
+
   /** Returns the peers that have now become lost. */
   List<PeerRecord> timePassed(TimePassed passed) {
     var lost = new ArrayList<PeerRecord>();
     for (PeerRecord peer : byNumber) {
       if (peer.away) {
         peer.awayMillis += passed.getMillis();
-        if (!peer.lost && clock.elapsed - peer.awaySince >= LOST_AFTER_MILLIS) {
+        if (!peer.lost && hasBeenAwayFor(peer, LOST_AFTER_MILLIS)) {
           lose(peer);
           lost.add(peer);
         }

@@ -197,7 +197,7 @@ public final class Trash {
     }
     node.files().filter(keptElsewhere.negate()).forEach(holdings::release);
     if (swept == null) {
-      destroyed.accept(List.of(node));
+      destroyed.accept(twins.withoutLiveTwins(List.of(node)));
     } else {
       swept.add(node);
     }
@@ -209,7 +209,7 @@ public final class Trash {
     swept = gone;
     things.forEach(step);
     swept = null;
-    destroyed.accept(gone);
+    destroyed.accept(twins.withoutLiveTwins(gone));
   }
 
   /**
@@ -224,7 +224,7 @@ public final class Trash {
     inUse = versions;
   }
 
-  /** Adds one who is to hear of what is gone for good. */
+  /** Adds one who is to hear of what is gone for good, and has no twin in the tree. */
   void onDestroyed(Consumer<List<Inode>> listener) {
     destroyed = destroyed.andThen(listener);
   }

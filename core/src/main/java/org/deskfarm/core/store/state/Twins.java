@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.state;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,22 @@ final class Twins {
     if (of.isEmpty()) {
       places.remove(content);
     }
+  }
+
+  /** These trees' files, less those that have a twin in the tree. */
+  List<Inode> withoutLiveTwins(List<Inode> gone) {
+    if (places.isEmpty() || gone.stream().flatMap(Inode::files).noneMatch(file -> file.twinned)) {
+      return gone;
+    }
+    var live = new LongOpenHashSet();
+    places.entrySet().stream()
+        .filter(place -> place.getValue().contains(tree))
+        .forEach(place -> live.add(place.getKey().start));
+    return gone.stream()
+        .flatMap(Inode::files)
+        .filter(
+            file -> !file.twinned || file.isKeptState() || !live.contains(file.packed().start()))
+        .toList();
   }
 
   private void charge(Content content, List<UsageLedger> of, boolean adds) {

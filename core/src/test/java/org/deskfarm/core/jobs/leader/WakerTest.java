@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Refused;
@@ -31,6 +32,9 @@ class WakerTest {
   private final JobStatus.Builder job = JobStatus.newBuilder();
   private boolean jobRuns = true;
   private boolean awaitsAll;
+  private int jobs = 1;
+  private long memory;
+  private int atOnce;
   private Waker waker;
 
   @BeforeEach
@@ -47,9 +51,9 @@ class WakerTest {
             office.term.sessionManager,
             office.leader(),
             () ->
-                jobRuns
-                    ? List.of(new Waker.Appetite(job.build(), missing(), awaitsAll))
-                    : List.of());
+                Collections.nCopies(
+                    jobRuns ? jobs : 0,
+                    new Waker.Appetite(job.build(), missing(), awaitsAll, memory, atOnce)));
     office.loop.every(100, waker::tick);
   }
 
@@ -153,6 +157,49 @@ class WakerTest {
     office.run(60_000);
 
     assertThat(called()).hasSize(woken).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 1, 0, 6", "6, 1, 0, 0", "1, 1000, 8, 2"})
+  void theJobsWantsAddUpWithinTheirLicences(int count, int tasks, int licences, int woken) {
+    jobs = count;
+    atOnce = licences;
+    job.setElapsedMillis(60_000).setMillisLeft(600_000).setSplits(tasks);
+    office.peers.subList(6, 24).forEach(FakePeer::leave);
+
+    office.run(60_000);
+
+    assertThat(called()).hasSize(woken);
+  }
+
+  @Test
+  void aJobThatNoPresentPcHasTheMemoryForHasOneCalledThatDoes() {
+    for (FakePeer peer : office.peers) {
+      long allowed = peer.name.equals("23") ? 16_000_000_000L : 2_000_000_000L;
+      peer.info = peer.info.toBuilder().setTaskMemoryBytes(allowed).build();
+      peer.join();
+    }
+    office.run(1_000);
+    office.peers.subList(6, 24).forEach(FakePeer::leave);
+    memory = 4_000_000_000L;
+    job.setSplits(1);
+
+    office.run(60_000);
+
+    assertThat(called()).containsExactly("23");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"47, false", "48, true", "100, true"})
+  void aPcIsCalledBeforeItIsGivenUpAndAfterwards(int hoursAway, boolean isCalled) {
+    jobRuns = false;
+    office.peers.getLast().leave();
+    office.run(60_000);
+
+    office.skip(Duration.ofHours(hoursAway).toMillis());
+    office.run(1_300_000);
+
+    assertThat(called().contains("23")).isEqualTo(isCalled);
   }
 
   @Test

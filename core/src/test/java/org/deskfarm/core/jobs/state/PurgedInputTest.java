@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Random;
 import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.SnapshotCopies;
+import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.Move;
@@ -104,6 +106,24 @@ class PurgedInputTest extends OnAJobLog {
     store(ANN, StoreRecord.newBuilder().setChangeSnapshot(snapshot.setRemove(true)));
     assertThat(jobs.suspended(onSnapshot)).isNull();
     assertThat(image().toString()).doesNotContain(RECORD);
+  }
+
+  @Test
+  void aJobOnARestoredFolderKeepsItsRetryUntilTheLiveFilesGo() {
+    put(ANN, "/in/a", 1);
+    var snapshot = SnapshotChange.newBuilder().setPath("/in").setName("q");
+    store(ANN, StoreRecord.newBuilder().setChangeSnapshot(snapshot));
+    put(ANN, "/in/mistake", 1);
+    var restore = new SnapshotCopies(catalogue).decide("/in", "q", ANN);
+    store(ANN, StoreRecord.newBuilder().setSnapshotCopied(restore));
+    long job = fail(submit(ANN, job("/in", "/out")));
+
+    store(ANN, StoreRecord.newBuilder().setEmptyTrash(EmptyTrash.newBuilder().setPath("/in")));
+    store(ANN, StoreRecord.newBuilder().setChangeSnapshot(snapshot.setRemove(true)));
+    assertThat(jobs.suspended(job)).isNotNull();
+
+    remove("/in");
+    assertErased(job);
   }
 
   @Test

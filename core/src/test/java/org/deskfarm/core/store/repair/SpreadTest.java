@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.format.wire.PeerInfo;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -83,6 +85,36 @@ class SpreadTest {
     office.run(60_000);
 
     assertThat(chunks).allMatch(desktop.disk::containsKey);
+  }
+
+  @Test
+  void smallDisksKeepOneCopyOfEachChunkRatherThanTwoOfSome() {
+    List<FakePeer> server = addServer(Shared.MACHINE);
+    List<FakePeer> desktops = add(2);
+    office.run(4_000);
+    List<FakePeer> holders = Stream.concat(server.stream().limit(3), desktops.stream()).toList();
+
+    assertThat(copiesLeftOnFull(desktops, holders)).containsOnly(1L);
+  }
+
+  @Test
+  void aFullFloorKeepsOneCopyOfEachChunk() {
+    office.floors = List.of("low");
+    office.add(2);
+    office.floors = List.of("high");
+    office.add(3);
+    office.run(4_000);
+
+    assertThat(copiesLeftOnFull(office.peers.subList(0, 2), office.peers)).containsOnly(1L);
+  }
+
+  private List<Long> copiesLeftOnFull(List<FakePeer> full, List<FakePeer> holders) {
+    List<Long> chunks = office.publish("/claims", 20, _ -> holders);
+    full.forEach(peer -> peer.diskBytes = CHUNK_BYTES);
+    office.run(120_000);
+    return chunks.stream()
+        .map(id -> office.holders(id).stream().filter(full::contains).count())
+        .toList();
   }
 
   private void assertAtRest() {
