@@ -37,7 +37,7 @@ The first row is the design's fault and no slip. The PC that fails earliest has 
 "Half" needed two refinements, both found by thinking the first attempts through. A faulty PC finishes first, so PCs count from when they are given a task, and not from when they finish one.
 And in a job with one reducer, one PC is always half. So idle PCs count too, up to six in all: it takes three to end a job, or half of a smaller office.
 
-Nothing is logged. A new leader gives the PCs that left one more task each, and they leave again. It also forgets how long a doubted output was.
+At first nothing was logged, and [a new leader forgot how long a doubted output was](bugs/new_leader_forgets_doubted_length.md). Each output that doesn't count is now a record. Sending the length along with the next attempt would have needed no record, but it is lost with that attempt's PC.
 
 Of the C library's 133 texts for errors, 16 are now doubts: those that a tool gives when it is missing or its PC can't run it. Under the old rule a needless doubt cost time, but now it costs the job.
 

@@ -9,7 +9,8 @@ counted keepers. Four large disks in one server [drew all copies of 51 of 120 ch
 
 `Separation` has two levels, machine and switch. Floors and sites keep their own rules, which also weigh links.
 
-- Copies are **gathered** if they are on fewer than three machines, or on one switch. No trim or eviction makes them so.
+- Copies are **gathered** if they are on fewer than three machines, or on one switch. No trim makes them so.
+- A **full disk** gives up harmless copies, then parity, and then those that make a third machine. It keeps the last one off a machine, switch or floor.
 - Gathered copies get one more, wherever a present peer has spare room, and the usual trim then takes a crowded one. This is the way that a chunk on one floor already took.
 - A **move** may not give a copy more company on its machine or switch than it had. So it never lowers either count.
 - Parity has one copy, so its group stands in for the other holders. A move may bring a machine or switch up to half of a group's parity.
@@ -23,6 +24,10 @@ counted keepers. Four large disks in one server [drew all copies of 51 of 120 ch
 | Three switches, as there are three machines | Placing gives up the third switch for an even load, so this would copy much of a healthy store again |
 | Parity by counts too | In a small office every PC has some of each group's, so none could leave a PC that is usually away |
 | Parity judged by the catalogue alone | Built. 8 of a group's 9 objects reached the server, because their moves were under way together. Those on their way now count |
+| A full disk never gathers copies, as a trim doesn't | Built first. Three small desktops beside a server would then fill up with two copies of the older chunks, and have room for none of the newer |
+
+**Runs are not under this rule.** Their writers keep them off one switch, with [one exception](shelves.md): a floor whose few PCs on other switches would each take over a gigabyte.
+Without it, 2 PCs of 50 take a copy of every run, and a modelled job took 3.7 times its limit where 3 is allowed. A run can be made again, and that switch takes most of its floor with it anyway. It stays a known issue.
 
 ## What it costs
 

@@ -49,12 +49,54 @@ final class WakeIT {
 
     // Longer than a client waits for PCs that nobody wakes.
     withSleepers(Duration.ofSeconds(8), "put", "claims", "/more");
+
+    forgetOnA(objectsOnA());
+    withSleepers(Duration.ofSeconds(8), "admin", "backup", folder.resolve("offsite"));
+    aTablesDeletedRowsAreAwaited();
+  }
+
+  private void aTablesDeletedRowsAreAwaited() throws Exception {
+    office.ok("sql", "CREATE TABLE '/t' AS SELECT range id FROM range(1000)");
+    List<Path> before = objectsOnA();
+    office.ok("sql", "DELETE FROM '/t' WHERE id = 7");
+    List<Path> vector = objectsOnA().stream().filter(each -> !before.contains(each)).toList();
+
+    forgetOnA(vector);
+    withSleepers(Duration.ofSeconds(8), "get", "--table", "/t", "t.parquet");
+
+    forgetOnA(vector);
+    String job =
+        office.ok("sql", "SELECT sum(id) FROM '/t'", "--output=/sum", "--detach").out().strip();
+    Farm.eventually(
+        "the query names the table",
+        () -> office.ok("job", "status", job).out().matches("(?s).*stalled[^\n]*/t\\b.*"));
+  }
+
+  private List<Path> objectsOnA() throws Exception {
+    try (var files = Files.list(folder.resolve("a/store/objects"))) {
+      return files.toList();
+    }
+  }
+
+  /** So that only the sleepers have them. */
+  private void forgetOnA(List<Path> objects) throws Exception {
+    office.awaitPresent(3);
+    for (String name : List.of("b", "c", "a")) {
+      office.kill(name);
+    }
+    for (Path object : objects) {
+      Files.deleteIfExists(object);
+    }
+    office.start("a");
+    office.awaitPresent(1);
   }
 
   private void withSleepers(Duration rising, Object... command) throws Exception {
     for (String name : SLEEPERS) {
       Files.deleteIfExists(folder.resolve("called-" + name));
-      office.kill(name);
+      if (office.process(name) != null) {
+        office.kill(name);
+      }
     }
     Deskfarm running = office.begin(command);
     for (String name : SLEEPERS) {

@@ -48,7 +48,7 @@ final class Alarm {
     return !command.isEmpty();
   }
 
-  /** Never blocks. In working hours, which the leader's clock can't tell, it wakes nobody. */
+  /** Never blocks. In its own working hours it wakes nobody, whatever other sites' are. */
   void ring(WakeCall call) {
     Thread.startVirtualThread(
         () -> {

@@ -6,6 +6,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -321,6 +322,7 @@ public final class Peer implements Closeable {
         .setOptimised(Compilers.optimising())
         .setNetworkCard(WakeOnLan.cardOf(config))
         .setHasWakeCommand(alarm.hasCommand())
+        .setTimeZone(ZoneId.systemDefault().getId())
         .setStoresNothing(config.diskAllowanceBytes() == 0)
         .setPortBitsPerSecond(config.portBitsPerSecond())
         .setTrunkBitsPerSecond(config.trunkBitsPerSecond())

@@ -1,12 +1,16 @@
 package org.deskfarm.format.policy;
 
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.deskfarm.format.topology.Topology;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Policy;
@@ -87,8 +91,23 @@ public record OfficePolicy(Policy policy) {
     return value(PolicyKey.WAKE).equals("true");
   }
 
-  public boolean wakesNow() {
-    return wakes() && !paused();
+  /** Whether any of these PCs would pass a call on at that time. None does in its working hours. */
+  public boolean wakesAt(long millis, Stream<PeerInfo> present) {
+    return wakes()
+        && !paused()
+        && present
+            .map(PeerInfo::getTimeZone)
+            .distinct()
+            .anyMatch(zone -> !inWorkingHours(millis, zone));
+  }
+
+  private boolean inWorkingHours(long millis, String zone) {
+    try {
+      return inWorkingHours(LocalDateTime.ofInstant(Instant.ofEpochMilli(millis), ZoneId.of(zone)));
+    } catch (DateTimeException _) {
+      // Only that PC can tell.
+      return false;
+    }
   }
 
   public boolean paused() {

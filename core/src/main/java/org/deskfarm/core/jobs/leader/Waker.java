@@ -149,7 +149,9 @@ public final class Waker {
     if (loop.now() >= roundAt) {
       roundAt = loop.now() + ROUND_MILLIS;
       var policy = new OfficePolicy(sessionManager.policy());
-      boolean wakes = policy.wakesNow() && sessionManager.settled();
+      boolean wakes =
+          policy.wakesAt(loop.wallClock(), sessionManager.present().stream().map(Session::info))
+              && sessionManager.settled();
       List<Appetite> running = wakes ? jobs.get() : List.of();
       List<Long> awaited = wakes ? store.awaitedObjects() : List.of();
       boolean ahead = wakes && store.habits().starts.isNear(loop.wallClock(), AHEAD_MILLIS);

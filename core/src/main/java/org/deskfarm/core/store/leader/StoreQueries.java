@@ -221,7 +221,8 @@ final class StoreQueries {
   }
 
   private boolean wakes() {
-    return new OfficePolicy(sessionManager.policy()).wakesNow();
+    return new OfficePolicy(sessionManager.policy())
+        .wakesAt(loop.wallClock(), sessionManager.present().stream().map(Session::info));
   }
 
   private boolean tryFsck(Fsck request, Call call, boolean last) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -125,6 +127,28 @@ class WakerTest {
     office.run(60_000);
 
     assertThat(called()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"+00:00, false", "+12:00, true", "'', true"})
+  void inWorkingHoursNobodyIsCalledAndNoReaderIsToldToWait(String zone, boolean wakes) {
+    for (FakePeer peer : office.peers) {
+      peer.info = peer.info.toBuilder().setTimeZone(zone).build();
+      peer.join();
+    }
+    office.run(1_000);
+    int hour = Instant.ofEpochMilli(office.loop.wallClock()).atZone(ZoneOffset.UTC).getHour();
+    String hours = "Mon-Sun %02d:00-%02d:59".formatted(hour, Math.min(23, hour + 1));
+    var policy = Policy.newBuilder();
+    policy.addSettingsBuilder().setKey("wake").setValue("true");
+    policy.addSettingsBuilder().setKey("working_hours").setValue(hours);
+    office.term.sessionManager.announce(policy.build());
+    holdersOfTwoChunksLeave();
+    office.run(10_000);
+
+    var locate = StoreRequest.newBuilder().setLocate(Locate.newBuilder().addAllObjects(input));
+    assertThat(office.ask(locate).getLocations().getWaking()).isEqualTo(wakes);
+    assertThat(called()).hasSize(wakes ? 1 : 0);
   }
 
   @Test

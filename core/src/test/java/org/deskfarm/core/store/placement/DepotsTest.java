@@ -13,6 +13,8 @@ import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.core.store.leader.FakeShuffle;
 import org.deskfarm.format.wire.FloorRoles;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -243,6 +245,23 @@ class DepotsTest {
 
   @Test
   void aRunIsNeverOnOneSwitchWhileAFewPcsOnAnotherCanTakeIt() {
+    assertEachRunLeavesTheMainSwitch(3e9);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "large_shuffle_shares_a_switch",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "If over three quarters of a floor's PCs share a switch, and a job's runs come to over"
+              + " 1 GB for each of the others, all three copies of a run may be on that switch."
+              + " Its failure then has those maps run again.",
+      failsWith = "Expecting all elements")
+  void norIsOneOfALargeShuffle() {
+    assertEachRunLeavesTheMainSwitch(5e9);
+  }
+
+  private static void assertEachRunLeavesTheMainSwitch(double shuffleBytes) {
     FakeOffice uneven = oneFloor(50, 1);
     List<FakePeer> annexe = uneven.peers.subList(46, 50);
     for (FakePeer peer : uneven.peers) {
@@ -252,7 +271,7 @@ class DepotsTest {
     }
     uneven.run(100);
 
-    assertThat(new FakeShuffle(uneven, 1, 3e9).writeInTurns(46, 5, RUN))
+    assertThat(new FakeShuffle(uneven, 1, shuffleBytes).writeInTurns(46, 5, RUN))
         .allMatch(holders -> holders.stream().anyMatch(annexe::contains));
   }
 
