@@ -15,8 +15,11 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -144,6 +147,28 @@ class ArchitectureTest {
         .should()
         .setFieldWhere(targetOwner(resideInAPackage("..core..state")))
         .check(PRODUCT);
+  }
+
+  /** A new way into the tree must settle rights in one of these two steps. */
+  @Test
+  void everyTreeGetsItsRightsInOneStep() {
+    assertThat(callersOf("Inode", "draftedAs|ownedLike|sharedLike"))
+        .containsOnly("Publication", "Inode");
+    Set<String> settling = callersOf("Publication", "as.*");
+    settling.add("Arrival");
+    assertThat(callersOf("Namespace|TreeCursor", "attach"))
+        .filteredOn(name -> !settling.contains(name))
+        // These put back rights as they were stored, or name what has no bytes to read.
+        .isSubsetOf("Namespace", "RecoveredFolders", "MissingParts", "KeptStates");
+  }
+
+  private static Set<String> callersOf(String owners, String methods) {
+    return PRODUCT.stream()
+        .flatMap(type -> type.getCodeUnitAccessesFromSelf().stream())
+        .filter(call -> call.getTargetOwner().getSimpleName().matches(owners))
+        .filter(call -> call.getName().matches(methods))
+        .map(call -> call.getOriginOwner().getSimpleName())
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   @Test

@@ -87,12 +87,10 @@ public final class Names {
             .setChangeSnapshot(SnapshotChange.newBuilder().setPath(path).setName(name)));
   }
 
-  /** What has the path now goes to the trash. */
-  public void restoreSnapshot(String path, String name) throws Unreachable, InterruptedException {
-    ask(
-        StoreRequest.newBuilder()
-            .setChangeSnapshot(
-                SnapshotChange.newBuilder().setPath(path).setName(name).setRestore(true)));
+  /** What has the path now goes to the trash. Returns a notice, which may be empty. */
+  public String restoreSnapshot(String path, String name) throws Unreachable, InterruptedException {
+    var change = SnapshotChange.newBuilder().setPath(path).setName(name).setRestore(true);
+    return ask(StoreRequest.newBuilder().setChangeSnapshot(change)).getNotice();
   }
 
   public void removeSnapshot(String path, String name) throws Unreachable, InterruptedException {

@@ -53,7 +53,7 @@ public final class SnapshotCommand extends Subcommand {
       @Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
     try (Cluster cluster = connect()) {
-      cluster.names().restoreSnapshot(remote, name);
+      terminal().notice(cluster.names().restoreSnapshot(remote, name));
     }
   }
 

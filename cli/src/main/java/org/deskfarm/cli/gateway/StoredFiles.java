@@ -2,7 +2,6 @@ package org.deskfarm.cli.gateway;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,11 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster's files. Each request asks the leader, so none is stale or outlasts a right. */
 final class StoredFiles implements Files {
-  private static final int MANIFESTS_KEPT = 64;
-
   private final Names names;
   private final RangeReader reader;
-  private final LinkedHashMap<Entry, NamedFile> opened = new LinkedHashMap<>(16, 0.75f, true);
+  private final RecentManifests opened = new RecentManifests(System::nanoTime);
 
   private final Consumer<String> log;
   private final Set<TextOptions> remarked = ConcurrentHashMap.newKeySet();
@@ -97,11 +94,9 @@ final class StoredFiles implements Files {
   }
 
   private NamedFile open(Entry entry) throws IOException, InterruptedException {
-    synchronized (opened) {
-      NamedFile known = opened.get(entry);
-      if (known != null) {
-        return known;
-      }
+    NamedFile known = opened.get(entry);
+    if (known != null) {
+      return known;
     }
     NamedFile file =
         names.open(entry.getPath()).getFilesList().stream()
@@ -109,12 +104,7 @@ final class StoredFiles implements Files {
             .filter(each -> PackedManifest.startOf(each.getManifest()) == entry.getStart())
             .findAny()
             .orElseThrow(() -> S3Exception.changed(entry.getPath() + " has just been replaced."));
-    synchronized (opened) {
-      opened.put(entry, file);
-      if (opened.size() > MANIFESTS_KEPT) {
-        opened.pollFirstEntry();
-      }
-    }
+    opened.put(entry, file);
     return file;
   }
 

@@ -158,36 +158,11 @@ final class JobQueries {
         : "";
   }
 
-  /** A name is by default the command, and what tasks say may quote it or their records. */
   private JobStatus shown(JobHistory job, Identity caller) {
     JobStatus status = current.apply(job);
-    if (job.belongsTo(caller)) {
-      return status;
-    }
-    JobStatus.Builder shown =
-        status.toBuilder()
-            .clearName()
-            .clearTaskStatus()
-            .clearReuseNote()
-            .clearLeftOut()
-            .clearKeptState()
-            .clearCodeDigest()
-            .clearOutputDigest()
-            .clearNotRetryable()
-            .setOutput(outputShown(job, caller));
-    shown.getFiguresBuilder().clearCounters();
-    if (status.hasStall()) {
-      shown.getStallBuilder().clearFiles();
-    }
-    String obstacle = status.getStall().getObstacle();
-    int quote = obstacle.indexOf(JobStates.LAST_FAILURE);
-    if (quote >= 0) {
-      shown.getStallBuilder().setObstacle(obstacle.substring(0, quote));
-    }
-    if (status.getState() == JobState.FAILED) {
-      shown.setFailure("only " + job.user() + " and administrators may see why");
-    }
-    return shown.build();
+    return job.belongsTo(caller)
+        ? status
+        : JobStates.forOthers(status).setOutput(outputShown(job, caller)).build();
   }
 
   /** Parameters may hold what others shouldn't see. */

@@ -2,6 +2,7 @@ package org.deskfarm.core.jobs.state;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -16,6 +17,17 @@ public final class JobStates {
 
   /** In a job's obstacle, a task's own words follow this. */
   public static final String LAST_FAILURE = ". The last failure: ";
+
+  /** A name is by default the command, and what tasks say may quote it or their records. */
+  private static final Set<String> PUBLIC =
+      Set.of(
+          """
+          job user priority state submitted_millis elapsed_millis input_bytes mapped_bytes maps_done
+          reducers reducers_done running_attempts progress figures ranges ranges_done split_groups
+          input_files left_out_total after waiting deadline_millis millis_left late
+          retry_until_millis splits warning
+          """
+              .split("\\s+"));
 
   private JobStates() {}
 
@@ -43,5 +55,30 @@ public final class JobStates {
           "--after names job %d, which is %s and won't commit"
               .formatted(earlier.getJob(), word(earlier)));
     }
+  }
+
+  /** What any user may see of a job. A field that isn't named here stays its owner's. */
+  public static JobStatus.Builder forOthers(JobStatus job) {
+    var shown = JobStatus.newBuilder();
+    job.getAllFields()
+        .forEach(
+            (field, value) -> {
+              if (PUBLIC.contains(field.getName())) {
+                shown.setField(field, value);
+              }
+            });
+    shown.getFiguresBuilder().clearCounters();
+    if (job.hasQuery()) {
+      shown.setQuery(job.getQuery().toBuilder().clearAnswer());
+    }
+    String hidden = "only " + job.getUser() + " and administrators may see";
+    if (job.hasStall()) {
+      shown
+          .getStallBuilder()
+          .setChunks(job.getStall().getChunks())
+          .addAllAbsentPeers(job.getStall().getAbsentPeersList())
+          .setObstacle(job.getStall().getObstacle().isEmpty() ? "" : "of something that " + hidden);
+    }
+    return shown.setFailure(job.getState() == JobState.FAILED ? hidden + " why" : job.getFailure());
   }
 }

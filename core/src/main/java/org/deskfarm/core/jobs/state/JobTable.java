@@ -121,7 +121,10 @@ public final class JobTable {
           .setJob(JobReply.newBuilder().setStatus(record.getSubmit().getRepeats()));
     }
     long id = record.hasSubmit() ? submit(record.getSubmit(), user, time) : record.getJob();
-    JobHistory history = record.hasCancel() ? ownHistory(id, user) : history(StageIds.shown(id));
+    JobHistory history =
+        record.hasCancel() && !storage.standsInWayOf(id, user)
+            ? ownHistory(id, user)
+            : history(StageIds.shown(id));
     if (record.hasResume() && suspended(id) == null) {
       throw JobStates.notRetryable(history.status());
     } else if (record.hasPriority() && !unfinished(id) && suspended(id) == null) {
@@ -147,6 +150,9 @@ public final class JobTable {
       advance(job, record, user, time);
     }
     JobStatus.Builder status = history.status().toBuilder();
+    if (record.hasCancel() && !history.belongsTo(user)) {
+      status = JobStates.forOthers(status.build());
+    }
     if (history.state() == JobState.FAILED && (record.hasCancel() || record.hasPriority())) {
       // The answers to requests are remembered where no purge reaches them.
       status.clearFailure();

@@ -223,7 +223,8 @@ public final class Catalogue implements JobStorage {
       case EMPTY_TRASH -> tell(reply, changes.emptyTrash(record.getEmptyTrash(), user));
       case CHANGE_RIGHTS -> tell(reply, new Rights(names).apply(record.getChangeRights(), user));
       case CHANGE_SNAPSHOT -> names.snapshots.apply(record.getChangeSnapshot(), user);
-      case SNAPSHOT_COPIED -> new SnapshotCopies(this).apply(record.getSnapshotCopied());
+      case SNAPSHOT_COPIED ->
+          tell(reply, new SnapshotCopies(this).apply(record.getSnapshotCopied()));
       case BEGIN_SWEEP -> sweeps.begin(record.getBeginSweep());
       case NOTE_BACKUP -> sweeps.apply(record.getNoteBackup(), clock.date);
       case RESTORE_STEP -> restoration.apply(record.getRestoreStep(), user);
@@ -378,6 +379,16 @@ public final class Catalogue implements JobStorage {
   @Override
   public TableCommits tables() {
     return outputs.tables;
+  }
+
+  @Override
+  public boolean standsInWayOf(long job, Identity user) {
+    Clearance clearance = names.clearance(user);
+    return names
+        .reservations
+        .pathsOf(job)
+        .map(clearance::audienceAt)
+        .anyMatch(place -> clearance.hosts(place) || clearance.governs(place.owner()));
   }
 
   @Override

@@ -72,7 +72,8 @@ final class FolderMerge {
     }
     Spot top = stored.find(put.path());
     if (top == null) {
-      add(put.path(), tree.top(), names.ownerAt(put.path(), put.owner), null);
+      Audience above = stored.folderOf(put.path()).audience();
+      add(put.path(), tree.top(), above, names.ownerAt(put.path(), put.owner), null);
     } else {
       merge(top, tree.top());
     }
@@ -170,18 +171,16 @@ final class FolderMerge {
     } else if (name.contains("@")) {
       names.snapshots.requireNoneAt(path);
     }
-    String keeper =
-        old == null ? null : old.keeperAfterPut(folder.audience(), put.owner, names.groups);
     Audience deciding = audience.isGuest() ? folder.audience() : audience;
     String owner = deciding.isCommon() ? put.owner : deciding.owner();
-    add(path, node, keeper == null ? owner : keeper, old);
+    add(path, node, folder.audience(), owner, old);
   }
 
-  private void add(String path, Inode node, String owner, @Nullable Inode old) {
+  private void add(String path, Inode node, Audience above, String owner, @Nullable Inode old) {
     if (node.isFolder()) {
       names.checkNewNames(path, node);
     }
-    node.draftedAs(owner, date, number).sharedLike(old);
+    new Publication(names, node, old).asPut(above, owner, put.owner, date, number);
     // The new folders of one commit need ids of their own.
     node.birth = node.birth == 0 ? 0 : Inode.hashed(node.birth, path);
     added.put(path, node);

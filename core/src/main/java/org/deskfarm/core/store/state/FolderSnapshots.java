@@ -403,7 +403,7 @@ public final class FolderSnapshots {
 
   private void remove(String path, String name, Clearance clearance) {
     Kept gone = governed(path, name, clearance);
-    kept.remove(composed(gone.readAs()));
+    footprint -= weighFact(kept.remove(composed(gone.readAs())));
     release(gone);
   }
 
@@ -510,7 +510,13 @@ public final class FolderSnapshots {
 
   void put(SnapshotFact.Builder fact, Inode node) {
     var snapshot = new Kept(fact.build(), node);
-    kept.put(composed(snapshot.readAs()), snapshot);
+    footprint += weighFact(snapshot) - weighFact(kept.put(composed(snapshot.readAs()), snapshot));
+  }
+
+  private static long weighFact(@Nullable Kept snapshot) {
+    return snapshot == null
+        ? 0
+        : Footprint.ofMessage(snapshot.fact.getClosed().getSerializedSize());
   }
 
   @Nullable Kept holding(String path) {

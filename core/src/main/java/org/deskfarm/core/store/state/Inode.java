@@ -243,12 +243,13 @@ public final class Inode {
 
   /**
    * A copy with new folders and new files. Each file is of the same commit, and so of the same
-   * tags.
+   * tags, and has the same payer.
    */
   Inode twin(String newOwner, long date) {
     var twin = new Inode(newOwner, isFolder() ? date : createdMillis, manifest);
     twin.origin = origin;
     if (!isFolder()) {
+      twin.payer = payer;
       twin.twinned = true;
       twin.birth = birth;
       twin.preparation = preparation;
@@ -262,6 +263,14 @@ public final class Inode {
           twin.size += copied.size;
         });
     return twin;
+  }
+
+  /** Whether both are files, of one commit and with one content. */
+  boolean isTwinOf(Inode other) {
+    return !isFolder()
+        && !other.isFolder()
+        && createdMillis == other.createdMillis
+        && packed().start() == other.packed().start();
   }
 
   /** Another file of the same commit, in place of one that has no objects. */

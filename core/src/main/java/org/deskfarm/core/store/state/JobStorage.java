@@ -95,6 +95,9 @@ public interface JobStorage {
 
   TableCommits tables();
 
+  /** Whether a job has reserved a name of this user's, or one in a folder of theirs. */
+  boolean standsInWayOf(long job, Identity user);
+
   /** For the reports of erasures. */
   void findReadersWith(TableReads.Readers readers);
 

@@ -31,14 +31,19 @@ final class MissingParts {
     }
     Sharing sharing = tree.sharing();
     List<Closure> closures = new ArrayList<>(noted(spot.path(), sharing));
-    List<String> withheld =
-        sharing.getWithheldList().stream().filter(each -> !isReopened(each, spot, above)).toList();
+    List<String> withheld = withheldAt(spot, above);
     if (!withheld.isEmpty()) {
       closures.add(new Closure(spot.path(), withheld));
     }
     tree.childrenWithOtherRights()
         .forEach(name -> closures.addAll(closuresIn(spot.child(name), spot.audience())));
     return closures;
+  }
+
+  static List<String> withheldAt(Spot spot, Audience above) {
+    return spot.node().sharing().getWithheldList().stream()
+        .filter(each -> !isReopened(each, spot, above))
+        .toList();
   }
 
   /** Whether a grant gives back all that was withheld. One that made a writer a reader doesn't. */

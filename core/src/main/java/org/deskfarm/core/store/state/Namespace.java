@@ -340,7 +340,7 @@ public final class Namespace {
     if (above.audience().isGuest() && !above.audience().owner().equals(clearance.user.name())) {
       throw new Refused(
           FORBIDDEN,
-          "%s is an output that belongs to %s, who alone may add to it"
+          "%s is an output that belongs to %s, who alone may add to it until `deskfarm chown` gives it away"
               .formatted(above.path(), above.audience().owner()));
     }
   }

@@ -16,7 +16,6 @@ import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.Reservation;
-import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.TableWrite;
 import org.jspecify.annotations.Nullable;
 
@@ -147,27 +146,10 @@ final class Outputs {
     long date = clock.dateOf(preparation);
     Inode folder = files.top;
     folder.origin = legacy ? null : new Inode.Origin(reservation.getJob(), false);
-    List<PrincipalSet> readers = reservation.getInputReadersList();
-    folder
-        .draftedAs(owner, date, preparation.getNumber())
-        .paidBy(submitter)
-        .sharedLike(names.find(path))
-        .rewriteRights(node -> inheritGrants(node, !readers.isEmpty(), owner.equals(submitter)));
-    folder.setSharing(Sharings.withLimits(folder.sharing(), readers));
-    folder.setSharing(Sharings.withholding(folder.sharing(), reservation.getWithheldList()));
-    return new CommitDraft(path, folder);
-  }
-
-  /**
-   * Only its owner's own job can show private input to those whom the last output was shared with.
-   */
-  private static void inheritGrants(Inode node, boolean privateInput, boolean ownersJob) {
-    Sharing.Builder sharing = node.sharing().toBuilder().clearGrants();
-    node.sharing().getGrantsList().stream()
-        .filter(grant -> !(privateInput && grant.getFromUpgrade()))
-        .forEachOrdered(
-            grant -> sharing.addGrants(grant.toBuilder().setLimited(privateInput && !ownersJob)));
-    node.setSharing(sharing);
+    return new CommitDraft(
+        path,
+        new Publication(names, folder, names.find(path))
+            .asOutput(reservation, owner, submitter, date, preparation.getNumber()));
   }
 
   void publish(String path, String submitter, List<NamedFile> files, Preparation preparation) {

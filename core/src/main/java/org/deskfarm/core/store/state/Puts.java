@@ -188,13 +188,9 @@ public final class Puts {
     }
     names.checkNewNames(put.path(), node);
     Audience above = names.spot(Paths.parent(put.path())).audience();
-    String keeper = old == null ? null : old.keeperAfterPut(above, put.owner, names.groups);
-    String owner = keeper == null ? names.ownerAt(put.path(), put.owner) : keeper;
-    node.draftedAs(owner, date, preparation.getNumber());
-    if (old != null) {
-      node.ownedLike(old, names.spot(put.path()).audience(), put.owner, names.groups);
-    }
-    node.sharedLike(old);
+    new Publication(names, node, old)
+        .asPut(
+            above, names.ownerAt(put.path(), put.owner), put.owner, date, preparation.getNumber());
     return new Assembly(
         whole,
         new CommitDraft(put.path(), node),

@@ -36,6 +36,10 @@ final class Reservations {
     return ended;
   }
 
+  Stream<String> pathsOf(long job) {
+    return byPath.values().stream().filter(each -> each.getJob() == job).map(Reservation::getPath);
+  }
+
   @Nullable String erasedBy(long job) {
     return erasures.get(job);
   }

@@ -185,6 +185,7 @@ public final class Rights {
     Inode shared = names.get(path);
     requireRoom(path, Sharings.grantsBut(shared.sharing().getGrantsList(), principal).size());
     names.edit(path, node -> node.setSharing(Sharings.withGrant(node.sharing(), grant)));
+    SnapshotClosures.afterShare(names, path, principal, clearance);
     if (!grant.getWrite()) {
       new Withdrawal(names, principal).writingInTrash(path, clearance);
     }

@@ -58,12 +58,7 @@ public final class SnapshotCopies {
           "%s now belongs to %s, and %s to %s"
               .formatted(path, owner, snapshot.readAs(), snapshot.owner()));
     }
-    return SnapshotCopied.newBuilder()
-        .setPath(path)
-        .setName(name)
-        .setOwner(owner)
-        .setPayer(owner)
-        .build();
+    return SnapshotCopied.newBuilder().setPath(path).setName(name).setOwner(owner).build();
   }
 
   /** About how much of a seat's memory the copy takes. */
@@ -72,18 +67,19 @@ public final class SnapshotCopies {
     return FolderSnapshots.weigh(kept) + kept.files().mapToLong(Inode::footprint).sum();
   }
 
-  void apply(SnapshotCopied copied) {
+  /** Returns a notice, which may be empty. */
+  String apply(SnapshotCopied copied) {
     FolderSnapshots.Kept snapshot = find(copied.getPath(), copied.getName());
     if (snapshot == null) {
       throw new Refused(NOT_FOUND, "the snapshot has just been removed");
     }
+    Inode copy = snapshot.node().twin(copied.getOwner(), catalogue.clock.date);
+    String notice = new Publication(names, copy, names.find(copied.getPath())).asRestored(snapshot);
     markTwinned(snapshot.node());
-    Inode copy =
-        snapshot.node().twin(copied.getOwner(), catalogue.clock.date).paidBy(copied.getPayer());
     TableBranches.separate(names, copied.getPath(), copy, List.of());
-    copy.sharedLike(names.find(copied.getPath()));
     copy.files().forEach(file -> file.packed().forEachObject(catalogue.holdings::hold));
     names.attach(copied.getPath(), copy, copied.getOwner(), false);
+    return notice;
   }
 
   private void markTwinned(Inode kept) {

@@ -44,12 +44,12 @@ final class SnapshotRights {
 
   /** To be called while its files are still in place. */
   void diverge(Kept snapshot) {
+    SnapshotFact.Builder fact = snapshot.fact().toBuilder();
+    if (isInPlace(snapshot)) {
+      fact.setClosed(new SnapshotClosures(names, snapshot).asInFolder());
+    }
     names.snapshots.put(
-        snapshot.fact().toBuilder()
-            .setDiverged(true)
-            .clearReaders()
-            .clearLimits()
-            .addAllLimits(limits(snapshot)),
+        fact.setDiverged(true).clearReaders().clearLimits().addAllLimits(limits(snapshot)),
         snapshot.node());
   }
 

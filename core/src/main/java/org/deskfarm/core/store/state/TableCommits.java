@@ -139,6 +139,8 @@ public final class TableCommits {
       names.checkMayReplace(path, user);
       if (write != TableWrite.MAKES_TABLE && !clearance.writes(spot.audience())) {
         throw Namespace.foreign(spot, user);
+      } else if (write == TableWrite.CHANGES_TABLE) {
+        Namespace.checkNoGuests(spot, clearance);
       }
     }
     if (erases && !clearance.governs(ownerAt(path))) {
@@ -207,7 +209,8 @@ public final class TableCommits {
             (name, node) ->
                 nodes.put(
                     Paths.join(path, name),
-                    node.draftedAs(owner, date, preparation.getNumber()).paidBy(payer)));
+                    new Publication(names, node, null)
+                        .asPartOfTable(owner, payer, date, preparation.getNumber())));
     return new CommitDraft(nodes);
   }
 

@@ -80,9 +80,9 @@ final class TreeChanges {
         .walk(
             spot.path(),
             (at, node) -> {
-              if (!node.isFolder()
+              // Whoever compacts a table has stored all its files, but not its rows.
+              if ((node.isFolder() ? TableFolder.is(node) : !node.payer.equals(user))
                   && !clearance.governs(node.owner)
-                  && !node.payer.equals(user)
                   && !clearance.hosts(spot.audience())) {
                 throw new Refused(
                     FORBIDDEN,

@@ -35,6 +35,7 @@ final class Withdrawal {
     names.trash.rewriteClosures(item -> Sharings.narrowed(item.closures(), principal).build());
     names.reservations.narrow(principal);
     ofSnapshots.narrowAll(principal);
+    SnapshotClosures.narrowAll(names, principal);
   }
 
   private void everywhere(Consumer<Inode> change) {
@@ -70,6 +71,9 @@ final class Withdrawal {
     }
     names.edit(path, top -> withdraw(top, owner, closes, clearance));
     inTrash(path, owner, closes, clearance);
+    if (closes) {
+      SnapshotClosures.afterUnshare(names, path, principal, clearance);
+    }
     ofSnapshots.revoke(ofSnapshots.governed(path, clearance), principal);
     return (leftOpen(path, clearance)
             + " "

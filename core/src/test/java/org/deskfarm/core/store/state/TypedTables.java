@@ -113,6 +113,9 @@ final class TypedTables {
     catalogue.reserve(
         catalogue.planOutput(path, identity, true, write).toBuilder().setJob(++job).build(),
         identity);
+    if (write == TableWrite.MAKES_TABLE) {
+      catalogue.limitOutput(path, identity, List.of());
+    }
     List<Manifest> parts =
         IntStream.range(0, rows.length)
             .mapToObj(
