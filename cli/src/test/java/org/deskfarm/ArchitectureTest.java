@@ -159,7 +159,13 @@ class ArchitectureTest {
     assertThat(callersOf("Namespace|TreeCursor", "attach"))
         .filteredOn(name -> !settling.contains(name))
         // These put back rights as they were stored, or name what has no bytes to read.
-        .isSubsetOf("Namespace", "RecoveredFolders", "MissingParts", "KeptStates");
+        .isSubsetOf(
+            "Namespace",
+            "RecoveredFolders",
+            "TableMending",
+            "LostMember",
+            "MissingParts",
+            "KeptStates");
   }
 
   private static Set<String> callersOf(String owners, String methods) {

@@ -17,11 +17,15 @@ record Tenant(String owner, long memoryBytes) {
     boolean byJob =
         needsOwnWorker(task)
             || (launcher.keepsApart() && !isSelfContained(task))
-            || task.getShippedList().stream().anyMatch(file -> file.getCopiedFromCount() > 0);
+            || shipsCopies(task);
     String kind = callsFunction(task) ? "functions" : "";
     return new Tenant(
         kind + (byJob ? task.getJob() : "") + ":" + task.getUser(),
         task.getProgram().getMemoryBytes());
+  }
+
+  static boolean shipsCopies(Task task) {
+    return task.getShippedList().stream().anyMatch(file -> file.getCopiedFromCount() > 0);
   }
 
   /** Whether it can reach no file and start no program. */

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.deskfarm.engine.process.Launcher;
@@ -66,6 +68,10 @@ final class WorkerPool {
   private final List<Member> members = new ArrayList<>();
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().daemon().name("workers").factory());
+
+  /** The workers that may have copies of stored files, alive or not, each with its one job. */
+  private final Map<Member, Long> withCopies = new ConcurrentHashMap<>();
+
   private boolean sweepScheduled;
   private boolean closed;
 
@@ -82,6 +88,9 @@ final class WorkerPool {
     member.wasShared = member.tasks > 0;
     member.tasks++;
     member.unpackedCode.add(Tenant.code(task));
+    if (Tenant.shipsCopies(task)) {
+      withCopies.put(member, task.getJob());
+    }
     member.retired |= member.unpackedCode.size() >= MAX_UNPACKED;
     return member;
   }
@@ -118,6 +127,24 @@ final class WorkerPool {
       }
     }
     sweep();
+  }
+
+  /** Has the workers that keep a job's copies of stored files end with their tasks. */
+  void forget(long job) {
+    if (withCopies.containsValue(job)) {
+      Thread.startVirtualThread(() -> retire(job));
+    }
+  }
+
+  private synchronized void retire(long job) {
+    withCopies.forEach((member, its) -> member.retired |= its == job);
+    sweep();
+  }
+
+  /** It waits for no lock, since a peer's loop asks. */
+  int withCopies() {
+    withCopies.keySet().removeIf(member -> member.process.isCleanedUp());
+    return withCopies.size();
   }
 
   synchronized boolean isClosed() {

@@ -120,6 +120,11 @@ final class WorkerProcess {
     ProcessTree.kill(process.toHandle());
   }
 
+  /** Whether it has ended, and its folder is gone. */
+  boolean isCleanedUp() {
+    return !undertaker.isAlive();
+  }
+
   /** Waits until a killed worker's folder is gone. */
   void awaitCleanUp() throws InterruptedException {
     undertaker.join(4 * LAST_WORDS_MILLIS);

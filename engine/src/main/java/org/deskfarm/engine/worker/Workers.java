@@ -176,6 +176,16 @@ public final class Workers implements AutoCloseable {
     }
   }
 
+  /** A job has ended, so its copies of stored files must go. It doesn't wait for that. */
+  public void forget(long job) {
+    pool.forget(job);
+  }
+
+  /** How many workers may have such copies on the disk. */
+  public int withCopies() {
+    return pool.withCopies();
+  }
+
   /** Kills every worker. Tasks that are running fail, and nobody is blamed. */
   @Override
   public void close() {

@@ -110,6 +110,21 @@ class WorkersTest {
   }
 
   @Test
+  void aCopyOfStoredFilesCountsUntilItHasGoneWithItsJob() throws Exception {
+    Workload.Builder shipping = script("cat rates.txt").toBuilder();
+    shipping.getTaskBuilder().getShippedBuilder(1).addCopiedFrom(7);
+    assertThat(output(run(shipping.build()))).isEqualTo("4%");
+    Path copy = unpackedRates();
+    assertThat(workers.withCopies()).isOne();
+
+    workers.forget(shipping.getTask().getJob());
+    while (workers.withCopies() > 0) {
+      Thread.sleep(20);
+    }
+    assertThat(copy).doesNotExist();
+  }
+
+  @Test
   void anIdleWorkerGoesWithItsFiles() throws Exception {
     workers = new Workers(Launcher.PLAIN, folder.resolve("workers"), 2, Duration.ofMillis(300));
     awaitEnd(Long.parseLong(output(run(antic(Antics.PLAIN)))));

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Requests;
@@ -57,6 +58,7 @@ public final class PeerStorage implements Storage, Closeable {
   private final ExecutorService background =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("store-", 0).daemon().factory());
 
+  private volatile IntSupplier unpackedCopies = () -> 0;
   private Stopwatch syncs = new Stopwatch();
 
   /**
@@ -162,11 +164,16 @@ public final class PeerStorage implements Storage, Closeable {
     return folder.diskId();
   }
 
+  /** Its state is also to tell of the copies that lie outside the store. */
+  public void countUnpackedCopiesWith(IntSupplier count) {
+    unpackedCopies = count;
+  }
+
   @Override
   public DiskState state() {
     DiskState.Builder state =
         holdings.state().toBuilder().setTagsDigest(tags.digest()).setSetAside(store.aside.count());
-    state.setQuarantinedInEpoch(quarantine.epoch());
+    state.setQuarantinedInEpoch(quarantine.epoch()).setShippedCopies(unpackedCopies.getAsInt());
     return (store.readings.diskIsHung() ? state.clearFreeBytes() : state).build();
   }
 

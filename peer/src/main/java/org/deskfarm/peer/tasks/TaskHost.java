@@ -31,6 +31,7 @@ public final class TaskHost implements Work {
   public TaskHost(Tools tools, PcSensors sensors) {
     this.sensors = sensors;
     tools.workers().onUsage(sensors::used);
+    tools.storage().countUnpackedCopiesWith(tools.workers()::withCopies);
     this.tools = tools;
     // Each attempt changes the folder. If the last was recent, its job is probably still running.
     long idleMillis = System.currentTimeMillis() - tools.scratch().toFile().lastModified();
@@ -81,6 +82,7 @@ public final class TaskHost implements Work {
   @Override
   public void forget(long job) {
     tools.transfers().chooser().forget(job);
+    tools.workers().forget(job);
     JobSpace space = jobs.remove(job);
     if (space != null) {
       space.close();

@@ -59,7 +59,7 @@ public final class JobTable {
     this.storage = storage;
     queries = new LoggedQueries(storage, running, this::ended);
     storage.onPurged(purges::purged, purges::inUse);
-    storage.findReadersWith(purges::readers);
+    storage.findReadersWith(purges);
     storage.includeInBackups(new JobReports(this));
     lastJob = image.getLastJob();
     image.getJobsList().forEach(this::enter);

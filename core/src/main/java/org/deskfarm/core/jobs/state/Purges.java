@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.state;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -10,12 +11,13 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.GoneFiles;
+import org.deskfarm.core.store.state.TableReads;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.TableRead;
 import org.jspecify.annotations.Nullable;
 
 /** What becomes of all that jobs have of a file, when it goes for good. */
-final class Purges {
+final class Purges implements TableReads.Readers {
   private static final String WHY = "a file that it read has been purged";
   private static final int NAMED = 10;
 
@@ -57,8 +59,14 @@ final class Purges {
     }
   }
 
-  /** See {@link TableReads.Readers}. */
-  Map<Long, Boolean> readers(Predicate<TableRead> wanted) {
+  @Override
+  public @Nullable List<TableRead> readBy(long job) {
+    JobHistory history = jobs.histories().get(job);
+    return history == null ? null : history.recipe().getTablesReadList();
+  }
+
+  @Override
+  public Map<Long, Boolean> of(Predicate<TableRead> wanted) {
     Map<Long, Boolean> found = new TreeMap<>();
     jobs.histories()
         .all()

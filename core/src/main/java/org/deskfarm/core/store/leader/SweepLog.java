@@ -1,10 +1,9 @@
 package org.deskfarm.core.store.leader;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.store.placement.Member;
@@ -36,9 +35,8 @@ final class SweepLog {
 
   void report(String typed, Call call) {
     String path = catalogue.spelling(Paths.tidy(typed));
-    refresh(
-        List.of(path),
-        call,
+    log(
+        dueAt(path, call),
         () ->
             call.read(
                 () ->
@@ -49,21 +47,22 @@ final class SweepLog {
                                     new Remainders(catalogue, path, call.caller()).report()))));
   }
 
-  /** So that a backup gets the credit for all that has been purged before it. */
-  void refreshAll(Call call, Runnable then) {
-    refresh(catalogue.sweeps.paths(), call, then);
+  private List<Sweep> dueAt(String path, Call call) {
+    try {
+      return Stream.ofNullable(new Remainders(catalogue, path, call.caller()).sweepToBegin())
+          .toList();
+    } catch (Refused _) {
+      // The answer will say what is wrong.
+      return List.of();
+    }
   }
 
-  private void refresh(List<String> paths, Call call, Runnable then) {
-    List<Sweep> due = new ArrayList<>();
-    for (String path : paths) {
-      try {
-        Optional.ofNullable(new Remainders(catalogue, path, call.caller()).sweepToBegin())
-            .ifPresent(due::add);
-      } catch (Refused _) {
-        // The table has gone, or the answer will say what is wrong.
-      }
-    }
+  /** For a backup, which only an administrator may ask for. */
+  void refreshAll(Call call, Runnable then) {
+    log(Remainders.sweepsBeforeBackup(catalogue, call.caller()), then);
+  }
+
+  private void log(List<Sweep> due, Runnable then) {
     for (int at = 0; at < due.size(); at++) {
       recorder.append(
           StoreRecord.newBuilder().setBeginSweep(due.get(at)),

@@ -117,10 +117,11 @@ public final class Reconciler {
     }
   }
 
-  /** What is set aside, or was named only by a lost history, may have erased rows. */
+  /** What is set aside or unpacked, or was named only by a lost history, may have erased rows. */
   private void noteSwept() {
     if (member.sweptAt < catalogue.sweeps.serial()
         && member.session.disk().getSetAside() == 0
+        && member.session.disk().getShippedCopies() == 0
         && member.strays.longStream().noneMatch(catalogue.leases::isUndecided)) {
       member.sweptAt = catalogue.sweeps.serial();
     }

@@ -32,6 +32,7 @@ import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.StoredObject;
+import org.deskfarm.format.wire.TableRead;
 import org.deskfarm.format.wire.TableWrite;
 import org.deskfarm.format.wire.TimePassed;
 import org.deskfarm.format.wire.VersionRead;
@@ -49,7 +50,7 @@ public final class Catalogue implements JobStorage {
   private final Trash trash = new Trash(clock, holdings, inputs);
   public final Namespace names = new Namespace(clock, trash);
   private final TreeChanges changes = new TreeChanges(names);
-  private final Outputs outputs = new Outputs(clock, objects, holdings, names);
+  final Outputs outputs = new Outputs(clock, objects, holdings, names, this::tablesReadBy);
   private final KeptStates states = new KeptStates(clock, objects, holdings, names);
   public final CodeShelf code = new CodeShelf(clock, objects, holdings);
   public final Puts puts = new Puts(clock, leases, objects, holdings, names, code);
@@ -263,6 +264,8 @@ public final class Catalogue implements JobStorage {
       new TableDrops(names, outputs.tables, changes)
           .apply(remove.getPath(), remove.getDrop(), user);
       return "";
+    } else if (puts.abortStaging(remove, user) && !exists(remove.getPath())) {
+      return "";
     }
     return LostMember.isMeant(remove, names)
         ? new LostMember(this, remove, user).giveUp()
@@ -283,6 +286,10 @@ public final class Catalogue implements JobStorage {
   @Override
   public void findReadersWith(TableReads.Readers readers) {
     tableReaders = readers;
+  }
+
+  private @Nullable List<TableRead> tablesReadBy(long job) {
+    return tableReaders.readBy(job);
   }
 
   @Override

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
@@ -16,6 +17,7 @@ import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.Reservation;
+import org.deskfarm.format.wire.TableRead;
 import org.deskfarm.format.wire.TableWrite;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,15 @@ final class Outputs {
   private final Namespace names;
   final TableCommits tables;
 
-  Outputs(StoreClock clock, ObjectTable table, ObjectLifecycle holdings, Namespace names) {
+  private final LongFunction<@Nullable List<TableRead>> tablesReadBy;
+
+  Outputs(
+      StoreClock clock,
+      ObjectTable table,
+      ObjectLifecycle holdings,
+      Namespace names,
+      LongFunction<@Nullable List<TableRead>> tablesReadBy) {
+    this.tablesReadBy = tablesReadBy;
     this.clock = clock;
     this.table = table;
     this.holdings = holdings;
@@ -126,7 +136,9 @@ final class Outputs {
   }
 
   OutputTree newTree(String path) {
-    return new OutputTree(path, manifest -> manifest);
+    List<TableRead> sources = tablesReadBy.apply(names.reservations.jobAt(path));
+    // A new table's files name their own.
+    return new OutputTree(path, file -> file.hasTable() ? file : TableReads.noted(file, sources));
   }
 
   CommitDraft draft(String path, String submitter, List<NamedFile> files, Preparation preparation) {

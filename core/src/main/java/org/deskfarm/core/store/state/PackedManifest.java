@@ -25,6 +25,7 @@ import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TableFile;
+import org.deskfarm.format.wire.TableRead;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,9 @@ public final class PackedManifest {
 
   private final int columnsChecksum;
 
+  /** {@code Manifest.sources}, which {@link #bytes} has too. It is shared as the columns are. */
+  private final @Nullable String sources;
+
   /** Of the sizes and flags above. No snapshot has those, so the seats never compare them. */
   private final int factsHash;
 
@@ -84,6 +88,10 @@ public final class PackedManifest {
     table = tables.apply(manifest);
     columns = manifest.getColumns().toString(ISO_8859_1).intern();
     columnsChecksum = ReadBack.checksum(manifest.getColumns().toByteArray(), 0, columns.length());
+    sources =
+        manifest.hasSources()
+            ? manifest.getSources().toByteString().toString(ISO_8859_1).intern()
+            : null;
     Manifest.Builder rest = manifest.toBuilder().clearUnpacked().clearColumns().clearChunkTable();
     bytes = (table == null ? rest : rest.clearChunks()).build().toByteArray();
     starts = chunkStarts(bytes);
@@ -264,6 +272,15 @@ public final class PackedManifest {
   /** Equal just where the {@link #columns} are, and as long. */
   public String columnsKey() {
     return columns;
+  }
+
+  /** Equal just where the {@link #sources} are. Null if the file doesn't name them. */
+  @Nullable String sourcesKey() {
+    return sources;
+  }
+
+  List<TableRead> sources() {
+    return head().getSources().getTablesList();
   }
 
   /** The manifest without its chunks and its columns. */

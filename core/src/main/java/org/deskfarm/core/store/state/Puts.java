@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Chunk;
@@ -32,6 +33,7 @@ import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFact;
+import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.StoreFact;
 import org.jspecify.annotations.Nullable;
 
@@ -256,6 +258,25 @@ public final class Puts {
   Stream<String> payers() {
     return Stream.concat(
         byLease.values().stream().map(put -> put.owner), code.usage.payers().stream());
+  }
+
+  /** Those whose paths start so. */
+  Stream<Put> startingWith(String prefix) {
+    return byLease.values().stream().filter(put -> put.path().startsWith(prefix));
+  }
+
+  /**
+   * Gives up what a killed sync had yet to name in a staging folder. Returns whether it had any.
+   */
+  boolean abortStaging(Remove purge, Identity user) {
+    List<Put> staged =
+        purge.getPurge() && TableNames.isStaging(purge.getPath())
+            ? startingWith(purge.getPath())
+                .filter(put -> names.clearance(user).governs(put.owner))
+                .toList()
+            : List.of();
+    staged.forEach(this::forget);
+    return !staged.isEmpty();
   }
 
   /** The most chunks that an unfinished put of this path has. */

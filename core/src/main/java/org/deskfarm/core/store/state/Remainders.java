@@ -1,12 +1,14 @@
 package org.deskfarm.core.store.state;
 
-import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
@@ -54,9 +56,7 @@ public final class Remainders {
     all = new TableVersions(names);
     own = all.at(table.node());
     report.setErasures(all.erasuresOf(lineage).size());
-    due.setTable(lineage.getId() + lineage.getBranch())
-        .setPath(path)
-        .setStoredBasis(report.getErasures());
+    due.setTable(Sweeps.keyOf(lineage)).setStoredBasis(report.getErasures());
     if (lineage.getErasuresCount() < report.getErasures()) {
       add(Remainder.Kind.BEHIND, own);
     }
@@ -67,11 +67,35 @@ public final class Remainders {
     }
   }
 
+  /**
+   * What must be logged before a backup. It gets the credit for all that has been purged, but for
+   * tables that aren't in the tree just now.
+   */
+  public static List<Sweep> sweepsBeforeBackup(Catalogue catalogue, Identity admin) {
+    Set<Long> swept = catalogue.sweeps.keys();
+    Map<Long, Optional<Sweep>> due = new TreeMap<>();
+    swept.stream()
+        .filter(table -> catalogue.sweeps.of(table).getBasis() != 0)
+        .forEach(table -> due.put(table, Optional.of(Sweep.newBuilder().setTable(table).build())));
+    if (!swept.isEmpty()) {
+      TableVersions.tablesIn(Paths.ROOT, catalogue.names.get(Paths.ROOT))
+          .forEach(
+              (path, table) -> {
+                long key = Sweeps.keyOf(table.lineage());
+                if (table.lineage().getErasuresCount() > 0 && swept.remove(key)) {
+                  due.put(
+                      key,
+                      Optional.ofNullable(new Remainders(catalogue, path, admin).sweepToBegin()));
+                }
+              });
+    }
+    return due.values().stream().flatMap(Optional::stream).toList();
+  }
+
   /** What must be logged before {@link #report} can say how far the sweep has come, or null. */
   public @Nullable Sweep sweepToBegin() {
     Sweep logged = catalogue.sweeps.of(due.getTable());
-    return report.getErasures() == 0
-            || (logged.getBasis() == basis() && logged.getPath().equals(path))
+    return report.getErasures() == 0 || logged.getBasis() == basis()
         ? null
         : due.clone().setBasis(basis()).build();
   }
@@ -97,13 +121,14 @@ public final class Remainders {
     for (TableVersions.Found found : all.tables) {
       TableHead other = found.table().head();
       if (other.getLineage().getId() != lineage.getId()) {
-        if (other.getMadeFromList().stream().anyMatch(this::isOutdated)) {
-          add(found.trashed() == null ? Remainder.Kind.OUTPUT : Remainder.Kind.TRASH, found);
+        if (other.getDefinition().getView().isEmpty()
+            && other.getMadeFromList().stream().anyMatch(this::isOutdated)) {
+          add(Remainder.Kind.OUTPUT, found);
         }
       } else if (found.trashed() == null && all.isOf(found, own)) {
         addVersion(found, other);
       } else if (found.lacks(lineage)) {
-        add(found.trashed() == null ? Remainder.Kind.COPY : Remainder.Kind.TRASH, found);
+        add(Remainder.Kind.COPY, found);
       }
     }
   }
@@ -155,11 +180,7 @@ public final class Remainders {
 
   private void addCopies() {
     Map<Long, Boolean> readers = catalogue.tableReaders.of(this::isOutdated);
-    for (TableVersions.Found found : all.outputs) {
-      if (readers.containsKey(requireNonNull(found.node().origin).job())) {
-        add(found.trashed() == null ? Remainder.Kind.OUTPUT : Remainder.Kind.TRASH, found);
-      }
-    }
+    all.tops.forEach(new DerivedFiles(catalogue, lineage, this::predates, this::add)::search);
     String staged = Paths.name(TableNames.stagingPrefix(lineage.getId()));
     names
         .get(Paths.ROOT)
@@ -170,6 +191,14 @@ public final class Remainders {
                 add(
                     Remainder.Kind.STAGED_FILES,
                     new TableVersions.Found(Paths.ROOT + name, node, null, null)));
+    catalogue
+        .puts
+        .startingWith(TableNames.stagingPrefix(lineage.getId()))
+        .forEach(
+            put -> {
+              due.setBasis(due.getBasis() + Inode.hashed(0, put.path()));
+              list(Remainder.Kind.STAGED_FILES, put.path());
+            });
     readers.forEach(
         (job, inUse) -> {
           if (inUse) {
@@ -180,6 +209,9 @@ public final class Remainders {
   }
 
   private void addObjects(Sweep sweep) {
+    if (catalogue.leases.anyUndecided()) {
+      list(Remainder.Kind.RECOVERY, "");
+    }
     if (sweep.getDiscardedAt() == 0) {
       list(Remainder.Kind.PARITY, "");
     }
@@ -220,7 +252,9 @@ public final class Remainders {
     } else {
       due.setStoredBasis(due.getStoredBasis() + mark);
     }
-    list(kind, !isShown(found) ? "" : item != null ? item.path() : found.path());
+    list(
+        item != null ? Remainder.Kind.TRASH : kind,
+        !isShown(found) ? "" : item != null ? item.path() : found.path());
   }
 
   private boolean isShown(TableVersions.Found found) {

@@ -50,7 +50,10 @@ public final class Selection {
       List<VersionRead> versions,
       Origins origins) {}
 
-  /** The declared tables among some matches, and the jobs whose outputs the others are of. */
+  /**
+   * The declared tables that some matches have rows of, and the jobs whose outputs the others are
+   * of.
+   */
   public record Origins(List<TableRead> tables, Set<Long> writers) {}
 
   private static final int LEFT_OUT_SHOWN = 5;
@@ -190,16 +193,28 @@ public final class Selection {
   /** Of all that has been matched so far. */
   public Origins origins() {
     List<TableRead> tables = new ArrayList<>();
-    for (NavigableMap<String, Inode> nodes : matched.values()) {
-      nodes.forEach(
-          (path, node) ->
-              TableFolder.walk(
-                  path,
-                  node,
-                  (_, table) -> TableReads.of(table.head()).forEach(tables::add),
-                  (_, folder) -> noteWriter(folder)));
-    }
+    Set<String> seen = new HashSet<>();
+    matched
+        .values()
+        .forEach(nodes -> nodes.values().forEach(node -> addSources(node, seen, tables)));
     return new Origins(tables, writers);
+  }
+
+  private void addSources(Inode node, Set<String> seen, List<TableRead> tables) {
+    if (!node.isFolder()) {
+      String sources = node.packed().sourcesKey();
+      if (sources != null && seen.add(sources)) {
+        tables.addAll(node.packed().sources());
+      }
+      return;
+    }
+    TableFolder table = TableFolder.of(node);
+    if (table != null) {
+      TableReads.of(table.head()).forEach(tables::add);
+    } else {
+      noteWriter(node);
+      node.children().values().forEach(child -> addSources(child, seen, tables));
+    }
   }
 
   private void noteWriter(Inode folder) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.BackupFolder;
 import org.deskfarm.format.wire.BackupNote;
@@ -15,6 +16,7 @@ import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.Sweep;
 import org.deskfarm.format.wire.SweepsFact;
 import org.deskfarm.format.wire.SweptDisks;
+import org.deskfarm.format.wire.TableLineage;
 
 /**
  * How far the objects that erasures have purged have got on their way out: of jobs, then of parity
@@ -42,9 +44,13 @@ public final class Sweeps {
     return serial;
   }
 
-  /** Where those tables were when each was last asked about. */
-  public List<String> paths() {
-    return byTable.values().stream().map(Sweep::getPath).distinct().toList();
+  static long keyOf(TableLineage lineage) {
+    return lineage.getId() + lineage.getBranch();
+  }
+
+  /** The keys of the tables that have been asked about. */
+  Set<Long> keys() {
+    return new TreeSet<>(byTable.keySet());
   }
 
   Sweep of(long table) {
@@ -59,7 +65,7 @@ public final class Sweeps {
     Sweep old = of(asked.getTable());
     Sweep.Builder next = asked.toBuilder();
     if (old.getBasis() == asked.getBasis()) {
-      next = old.toBuilder().setPath(asked.getPath());
+      next = old.toBuilder();
     } else {
       serial++;
       next.setStoredSince(

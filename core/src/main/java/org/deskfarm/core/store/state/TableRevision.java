@@ -23,6 +23,7 @@ import org.deskfarm.format.wire.SideFolder;
 import org.deskfarm.format.wire.TableChange;
 import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TableHead;
+import org.deskfarm.format.wire.TableRead;
 import org.jspecify.annotations.Nullable;
 
 /** The files that a change gives to a table: what its tasks wrote, and a head that names all. */
@@ -32,6 +33,7 @@ final class TableRevision {
 
   private final TableChange change;
   private final TableHead.Builder head;
+  private final List<TableRead> sources;
   private final List<NamedFile> files = new ArrayList<>();
 
   private TableRevision(TableHead base, TableChange change, long job) {
@@ -56,13 +58,15 @@ final class TableRevision {
           .setId(ObjectIds.hash(ObjectIds.hash(job) + change.getSubmittedMillis()))
           .setCreatedMillis(change.getSubmittedMillis());
     }
-    head.clearMadeFrom();
-    if (!ChangeColumns.erases(change)) {
-      head.addAllMadeFrom(
-          TableReads.oldest(
-              Stream.concat(base.getMadeFromList().stream(), change.getMadeFromList().stream())
-                  .filter(read -> read.getTable() != head.getLineage().getId())));
+    // An erasure reads only keys, and a view has no rows.
+    if (!ChangeColumns.erases(change) && change.getDefinition().getView().isEmpty()) {
+      head.clearMadeFrom()
+          .addAllMadeFrom(
+              TableReads.oldest(
+                  Stream.concat(base.getMadeFromList().stream(), change.getMadeFromList().stream())
+                      .filter(read -> read.getTable() != head.getLineage().getId())));
     }
+    sources = TableReads.of(head).toList();
   }
 
   /** See {@link TableCommits#files}. */
@@ -163,7 +167,7 @@ final class TableRevision {
     int number = head.getNextPart();
     head.setNextPart(number + 1);
     list(number, head.getCommit());
-    Manifest.Builder part = written.toBuilder();
+    Manifest.Builder part = TableReads.noted(written, sources).toBuilder();
     part.getTableBuilder().getPartBuilder().setNumber(number);
     add(TableNames.part(number, head.getCommit()), part);
   }

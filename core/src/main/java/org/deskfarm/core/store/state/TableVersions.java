@@ -18,8 +18,8 @@ import org.deskfarm.format.wire.TableLineage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every folder in the tree, the snapshots and the trash that is a table or a job's output, and
- * which live table each version is of. An erasure destroys nothing but that table's versions.
+ * Every folder in the tree, the snapshots and the trash that is a table, and which live table each
+ * version is of. An erasure destroys nothing but that table's versions.
  */
 final class TableVersions {
   /**
@@ -34,6 +34,10 @@ final class TableVersions {
       Trash.@Nullable Item trashed) {
     TableFolder table() {
       return requireNonNull(TableFolder.of(node));
+    }
+
+    Found child(String name) {
+      return new Found(Paths.join(path, name), node.child(name), snapshot, trashed);
     }
 
     TableLineage lineage() {
@@ -66,7 +70,10 @@ final class TableVersions {
   }
 
   final List<Found> tables = new ArrayList<>();
-  final List<Found> outputs = new ArrayList<>();
+
+  /** The whole tree, each snapshot, and each item of the trash. */
+  final List<Found> tops = new ArrayList<>();
+
   private final Namespace names;
 
   /** By their lineages' ids. */
@@ -86,6 +93,7 @@ final class TableVersions {
 
   private void add(
       String top, Inode node, FolderSnapshots.@Nullable Kept snapshot, Trash.@Nullable Item item) {
+    tops.add(new Found(top, node, snapshot, item));
     TableFolder.walk(
         top,
         node,
@@ -98,11 +106,7 @@ final class TableVersions {
             liveKin.computeIfAbsent(id, _ -> new ArrayList<>()).add(found);
           }
         },
-        (path, folder) -> {
-          if (folder.origin != null) {
-            outputs.add(new Found(path, folder, snapshot, item));
-          }
-        });
+        (_, _) -> {});
   }
 
   /** For a folder that is a table. */

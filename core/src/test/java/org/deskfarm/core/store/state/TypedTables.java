@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.TableChange;
 import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TableLineage;
 import org.deskfarm.format.wire.TablePart;
+import org.deskfarm.format.wire.TableRead;
 import org.deskfarm.format.wire.TableVersion;
 import org.deskfarm.format.wire.TableWrite;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,29 @@ final class TypedTables {
         TableWrite.MAKES_TABLE,
         old == null ? change : change.setLineage(old.lineage()),
         rows);
+  }
+
+  /** Makes a table of the rows at another path. */
+  void copy(String user, String from, String path) {
+    var change = TableChange.newBuilder().addAllMadeFrom(sourcesOf(from));
+    commit(user, path, TableWrite.MAKES_TABLE, change, rows(from).toArray(String[]::new));
+  }
+
+  void view(String user, String from, String path) {
+    var change = TableChange.newBuilder().addAllMadeFrom(sourcesOf(from));
+    change.getDefinitionBuilder().setView("FROM '" + from + "'");
+    commit(user, path, TableWrite.MAKES_TABLE, change);
+  }
+
+  List<TableRead> sourcesOf(String input) {
+    return TableReads.oldest(
+        store
+            .catalogue
+            .selection(TypedStore.user("it"))
+            .input(List.of(input))
+            .origins()
+            .tables()
+            .stream());
   }
 
   void insert(String user, String path, String... rows) {
