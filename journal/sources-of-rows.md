@@ -14,6 +14,8 @@ A job's sources include those of the files that it reads, so they pass through a
 
 A read notes the last erasure that it had seen, and not only how many: two branches may have had equally many.
 
+Our first build wrote a job's sources over those of a new table's parts, so a part with no head passed for clear. The seeded test missed that, since it never parts a table from its head. A recovery on real processes showed it.
+
 ## What it still can't know
 
 - A table of 0.6.0 whose own erasure cleared its note of sources.

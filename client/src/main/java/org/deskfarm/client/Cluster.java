@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.deskfarm.client.backup.BackupRun;
+import org.deskfarm.client.backup.KnownFolders;
 import org.deskfarm.client.backup.RestoreRun;
 import org.deskfarm.client.direct.DirectQueries;
 import org.deskfarm.client.table.Queries;
@@ -13,6 +14,7 @@ import org.deskfarm.client.table.Tables;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.core.quorum.log.QuorumStatus;
+import org.deskfarm.format.wire.BackupFolder;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
@@ -60,6 +62,13 @@ public final class Cluster implements AutoCloseable {
         connection.profile.credentials(),
         folder,
         Connection.beside(profile, ".backups"));
+  }
+
+  /** After a recovery, which may have forgotten some, so that erasures list them again. */
+  public void recallBackups(Path profile) throws IOException, InterruptedException {
+    for (BackupFolder folder : KnownFolders.all(Connection.beside(profile, ".backups"))) {
+      names().noteBackups(folder);
+    }
   }
 
   public RestoreRun restore(Path folder) {

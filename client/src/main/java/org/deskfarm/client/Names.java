@@ -6,6 +6,7 @@ import java.util.List;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
+import org.deskfarm.format.wire.BackupFolder;
 import org.deskfarm.format.wire.BackupNote;
 import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.Entry;
@@ -123,6 +124,10 @@ public final class Names {
   /** What remains of the rows that were erased from the table at this path. */
   public ErasureReport erasures(String table) throws Unreachable, InterruptedException {
     return ask(StoreRequest.newBuilder().setListErasures(table)).getErasures();
+  }
+
+  void noteBackups(BackupFolder folder) throws Unreachable, InterruptedException {
+    ask(StoreRequest.newBuilder().setNoteBackup(BackupNote.newBuilder().setFolder(folder)));
   }
 
   /** For an administrator, once the backups that went to this path have been destroyed. */

@@ -99,6 +99,7 @@ public final class Peer implements Closeable {
     transport = new Transport(credentials, loop);
     // Opening the store locks the folder, so it comes before anything else there is touched.
     storage = PeerStorage.open(folder.resolve(STORE), config, transport, this::tell);
+    storage.watchSeat(folder.resolve(SEAT));
     ClusterMark.leave(folder, credentials);
     transport.rememberRevocations(folder.resolve("revocations"));
     memory = new DirectoryFile(folder.resolve(DIRECTORY), credentials);

@@ -166,6 +166,7 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
   private void salvageAfter(Rescue rescue, Survey survey) throws IOException, InterruptedException {
     try (Cluster cluster = connect()) {
       awaitPeers(cluster, survey.answers());
+      cluster.recallBackups(profile());
       if (cluster.names().trash().stream().anyMatch(item -> item.getExpiresMillis() == 0)) {
         terminal().result(SalvageReport.TRASH_IS_HELD);
       }
@@ -227,6 +228,7 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
       terminal().result(SalvageReport.of(found, !dryRun, incomplete));
       var _ = mendTables(salvager);
       if (discardUnnamed && !dryRun) {
+        cluster.recallBackups(profile());
         salvager.discardUnnamed();
         terminal().result("Whatever still has no name will be deleted, and can't come back.");
       } else {

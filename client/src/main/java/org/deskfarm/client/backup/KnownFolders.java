@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -13,12 +14,13 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.deskfarm.format.wire.BackupFolder;
 
 /**
  * Which folders a profile has backed up to, at which paths. A share that isn't mounted looks just
  * like a place for a first backup, and only this PC can know better.
  */
-final class KnownFolders {
+public final class KnownFolders {
   private static final int VERSION = 1;
   private static final String IDENTITY_FILE = "identity";
 
@@ -40,6 +42,22 @@ final class KnownFolders {
         "%d %s "
             .formatted(
                 VERSION, URLEncoder.encode(folder.toAbsolutePath().normalize().toString(), UTF_8));
+  }
+
+  /** All that the profile has backed up to. */
+  public static List<BackupFolder> all(Path memory) throws IOException {
+    List<String> lines = Files.exists(memory) ? Files.readAllLines(memory, ISO_8859_1) : List.of();
+    return lines.stream()
+        .map(line -> line.split(" ", -1))
+        .filter(words -> words.length > 2 && words[0].equals(Integer.toString(VERSION)))
+        .map(
+            words ->
+                BackupFolder.newBuilder()
+                    .setPath(URLDecoder.decode(words[1], UTF_8))
+                    .setIdentity(words[2])
+                    .build())
+        .distinct()
+        .toList();
   }
 
   /** Any folder will do for a path that has had no backup. */

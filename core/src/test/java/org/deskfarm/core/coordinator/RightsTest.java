@@ -38,6 +38,7 @@ import org.deskfarm.format.wire.Salvage;
 import org.deskfarm.format.wire.SalvagedFiles;
 import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.SnapshotChange;
+import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.UserGroup;
 import org.deskfarm.format.wire.WatchJob;
@@ -203,6 +204,17 @@ final class RightsTest {
         Asks.store(
             StoreRequest.newBuilder().setRestore(Restore.newBuilder().setPath("/claims/medical"))));
     assertThat(listed(EVE, "/")).isEmpty();
+  }
+
+  @Test
+  void aRestoredRightCanBeTakenFromSomeoneWhoWasNotAddedAgain() {
+    var restored = StoreRecord.newBuilder();
+    restored.getChangeRightsBuilder().setPath("/claims").setName("leaver");
+    var _ = seat.coordinator.catalogue().apply(restored.build(), ANN, 0);
+
+    assertThat(refusal(ANN, unshare("/claims", "laever"))).contains("no user or group");
+    seat.have(ANN, unshare("/claims", "leaver"));
+    assertThat(seat.coordinator.catalogue().names.get("/claims").hasSharing()).isFalse();
   }
 
   @Test

@@ -50,6 +50,7 @@ public abstract class DiskOrders implements Storage {
       case VERIFY -> verify(order.getVerify());
       case ACQUIRE -> acquire(order.getAcquire());
       case CHECK_SEAL -> read(order.getCheckSeal().getObject().getId());
+      case DELETE_OLD_LOGS -> throw new IllegalArgumentException("this disk has reported none");
       case DEPOTS -> use(order.getDepots());
       case TAGS -> obey(order.getTags());
       case KIND_NOT_SET -> throw new IllegalArgumentException("an order of no kind");

@@ -55,6 +55,8 @@ final class OrderExecutor {
   /** The same for copies that are to be tried with their keys, each once however many ask. */
   private final SequencedSet<SealCheck> doubted = new LinkedHashSet<>();
 
+  final OldLogs oldLogs = new OldLogs();
+
   private final AtomicBoolean sending = new AtomicBoolean();
 
   OrderExecutor(
@@ -97,6 +99,7 @@ final class OrderExecutor {
         }
       }
       case DEPOTS -> holders.chooser().shelves.use(order.getDepots());
+      case DELETE_OLD_LOGS -> oldLogs.deleteAtNextLook();
       case TAGS -> tags.execute(order.getTags());
       case KIND_NOT_SET -> log.warn("Ignored an order of an unknown kind");
     }

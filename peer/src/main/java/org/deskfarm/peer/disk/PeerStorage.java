@@ -120,6 +120,7 @@ public final class PeerStorage implements Storage, Closeable {
       for (long round = 1; ; round++) {
         Thread.sleep(MEASURING_REST);
         measure();
+        orders.oldLogs.look();
         if (round % MEASURES_PER_TIDYING == 0) {
           store.shipped.tidy();
         }
@@ -164,6 +165,11 @@ public final class PeerStorage implements Storage, Closeable {
     return folder.diskId();
   }
 
+  /** Its state is also to tell of the logs that a seat has set aside there. This blocks. */
+  public void watchSeat(Path folder) {
+    orders.oldLogs.lieIn(folder);
+  }
+
   /** Its state is also to tell of the copies that lie outside the store. */
   public void countUnpackedCopiesWith(IntSupplier count) {
     unpackedCopies = count;
@@ -173,7 +179,10 @@ public final class PeerStorage implements Storage, Closeable {
   public DiskState state() {
     DiskState.Builder state =
         holdings.state().toBuilder().setTagsDigest(tags.digest()).setSetAside(store.aside.count());
-    state.setQuarantinedInEpoch(quarantine.epoch()).setShippedCopies(unpackedCopies.getAsInt());
+    state
+        .setQuarantinedInEpoch(quarantine.epoch())
+        .setShippedCopies(unpackedCopies.getAsInt())
+        .setOldLogs(orders.oldLogs.count());
     return (store.readings.diskIsHung() ? state.clearFreeBytes() : state).build();
   }
 

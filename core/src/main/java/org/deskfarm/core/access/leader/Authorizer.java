@@ -99,7 +99,7 @@ public final class Authorizer {
     seated = books.seated();
     changes = books.changes();
     reads = books.reads();
-    grantees = new Grantees(register, books.catalogue().names.groups, log);
+    grantees = new Grantees(register, books.catalogue().names, log);
     policy = books.policy();
     sessionManager.announce(policy.current());
     sessionManager.bar(peer -> toBeRevoked.contains(peer) || isOut(peer));
@@ -197,7 +197,7 @@ public final class Authorizer {
       case REVOKE_PEERS -> remove(request.getRevokePeers().getNamesList(), call, logged);
       case RENEW -> log.read(() -> renew(call));
       case LIST_HOLDERS -> read(call, reply -> reply.addAllHolders(register.holders()));
-      case LIST_GROUPS -> read(call, reply -> reply.addAllGroups(grantees.groups().all()));
+      case LIST_GROUPS -> read(call, reply -> reply.addAllGroups(grantees.names().groups.all()));
       case LIST_READS ->
           read(call, reply -> reply.setReads(reads.pageAfter(request.getListReads())));
       case LIST_CHANGES -> read(call, reply -> reply.addAllChanges(changes.all()));

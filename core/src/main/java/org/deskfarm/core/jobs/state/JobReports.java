@@ -10,6 +10,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.EndedJobs;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
 
 /** A table's ended jobs, on their way to or from a backup. None can be retried after a restore. */
 record JobReports(JobTable table) implements EndedJobs {
@@ -21,12 +22,17 @@ record JobReports(JobTable table) implements EndedJobs {
             .map(JobHistory::image);
     return Stream.concat(
             table.histories().archivedImages().stream().map(JobImage::toBuilder), recent)
-        .map(
-            job ->
-                job.setStatus(job.getStatus().toBuilder().clearRetryUntilMillis())
-                    .build()
-                    .toByteString())
+        .map(job -> withoutMessages(job).toByteString())
         .toList();
+  }
+
+  /** What tasks say may quote their records, and no purge would reach it in a backup. */
+  private static JobImage withoutMessages(JobImage.Builder job) {
+    JobStatus.Builder status = job.getStatusBuilder().clearRetryUntilMillis().clearReuseNote();
+    if (status.getState() == JobState.FAILED) {
+      status.setFailure("its messages were not backed up");
+    }
+    return job.clearLogs().build();
   }
 
   @Override
@@ -54,7 +60,7 @@ record JobReports(JobTable table) implements EndedJobs {
       if (job.getStatus().getState() == JobState.RUNNING) {
         throw new Refused(INVALID, "the backup has a job that has not ended");
       }
-      return job;
+      return withoutMessages(job.toBuilder());
     } catch (InvalidProtocolBufferException damaged) {
       throw new Refused(INVALID, "the backup's jobs can't be read");
     }

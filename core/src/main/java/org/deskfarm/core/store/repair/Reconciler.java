@@ -119,9 +119,15 @@ public final class Reconciler {
 
   /** What is set aside or unpacked, or was named only by a lost history, may have erased rows. */
   private void noteSwept() {
+    if (member.session.disk().getOldLogs() > 0
+        && catalogue.sweeps.serial() > 0
+        && catalogue.leases.allDiscarded()) {
+      member.session.order(StoreOrder.newBuilder().setDeleteOldLogs(true).build());
+    }
     if (member.sweptAt < catalogue.sweeps.serial()
         && member.session.disk().getSetAside() == 0
         && member.session.disk().getShippedCopies() == 0
+        && member.session.disk().getOldLogs() == 0
         && member.strays.longStream().noneMatch(catalogue.leases::isUndecided)) {
       member.sweptAt = catalogue.sweeps.serial();
     }

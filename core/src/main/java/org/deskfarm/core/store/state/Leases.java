@@ -152,6 +152,11 @@ public final class Leases {
     return !unknown.isEmpty() || !doubted.isEmpty();
   }
 
+  /** Whether there have been lost histories, and all have been given up. */
+  public boolean allDiscarded() {
+    return !discarded.isEmpty() && !anyUndecided();
+  }
+
   /** Whether no lost history has a say in its fate any more. */
   public boolean isSettled(long object) {
     return isAdopted(object) || isIn(discarded, ObjectIds.lease(object));

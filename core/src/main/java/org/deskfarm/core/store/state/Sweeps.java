@@ -106,13 +106,24 @@ public final class Sweeps {
   void apply(BackupNote note, long date) {
     BackupFolder folder = note.getFolder();
     if (!note.getForget()) {
-      BackupFolder known = backups.getOrDefault(folder.getIdentity(), folder);
-      long oldest = note.getPruned() ? folder.getOldest() : known.getOldest();
+      // A folder that began as a copy of another has its identity, and its moments.
+      long earliest =
+          backups.values().stream()
+              .filter(each -> each.getIdentity().equals(folder.getIdentity()))
+              .mapToLong(BackupFolder::getOldest)
+              .reduce(folder.getOldest(), Math::min);
+      BackupFolder known = backups.get(keyOf(folder));
+      long oldest =
+          note.getPruned() ? folder.getOldest() : known == null ? earliest : known.getOldest();
       backups.put(
-          folder.getIdentity(), folder.toBuilder().setOldest(oldest).setLatestMillis(date).build());
+          keyOf(folder), folder.toBuilder().setOldest(oldest).setLatestMillis(date).build());
     } else if (!backups.values().removeIf(each -> each.getPath().equals(folder.getPath()))) {
       throw new Refused(NOT_FOUND, "no backup to " + folder.getPath() + " is on record");
     }
+  }
+
+  private static String keyOf(BackupFolder folder) {
+    return folder.getIdentity() + " " + folder.getPath();
   }
 
   /** The lost history may have left anything on the disks, and in backups. */
@@ -137,7 +148,7 @@ public final class Sweeps {
       SweepsFact fact = in.next().getSweeps();
       serial = fact.getSerial();
       fact.getSweepsList().forEach(sweep -> byTable.put(sweep.getTable(), sweep));
-      fact.getBackupsList().forEach(folder -> backups.put(folder.getIdentity(), folder));
+      fact.getBackupsList().forEach(folder -> backups.put(keyOf(folder), folder));
     }
   }
 }

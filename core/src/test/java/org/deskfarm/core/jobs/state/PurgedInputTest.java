@@ -33,6 +33,17 @@ class PurgedInputTest extends OnAJobLog {
   }
 
   @Test
+  void aBackupHasNoMessagesSinceNoPurgeWouldReachThem() {
+    put(ANN, "/in/a", 1);
+    long job = fail(submit(ANN, job("/in", "/out")));
+
+    assertThat(jobs.history(job).image().build().toByteString().toStringUtf8()).contains(RECORD);
+    assertThat(new JobReports(jobs).images())
+        .hasSize(1)
+        .noneMatch(image -> image.toStringUtf8().contains(RECORD));
+  }
+
+  @Test
   void aPurgeOfAnotherFileChangesNothing() {
     put(ANN, "/in/a", 1);
     long job = fail(submit(ANN, job("/in", "/out")));

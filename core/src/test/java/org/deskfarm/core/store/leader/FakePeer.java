@@ -175,7 +175,7 @@ public final class FakePeer {
           setAside(StoreEvent.newBuilder().setDamaged(id).setFailedSeal(true));
         }
       }
-      case DEPOTS -> {}
+      case DEPOTS, DELETE_OLD_LOGS -> {}
       case TAGS -> assertThat(offersToKeepTags).as("it offered to keep tags").isTrue();
       case KIND_NOT_SET -> throw new AssertionError("an empty order");
     }

@@ -238,6 +238,16 @@ final class PlantedMarkerTest implements TableReads.Readers {
     assertThat(listed(TABLE)).isEmpty();
   }
 
+  @Test
+  void pruningACopyOfABackupLeavesTheOtherListed() {
+    var first = BackupFolder.newBuilder().setPath("first");
+    store.catalogue.sweeps.apply(BackupNote.newBuilder().setFolder(first).build(), 1);
+    tables.erase("it", TABLE, MARKER);
+    assertThat(names(TABLE)).containsOnly("first");
+    backUpAndPrune();
+    assertThat(names(TABLE)).containsOnly("first");
+  }
+
   private void backUpAndPrune() {
     Sweeps sweeps = store.catalogue.sweeps;
     Remainders.sweepsBeforeBackup(store.catalogue, ADMIN).forEach(sweeps::begin);
