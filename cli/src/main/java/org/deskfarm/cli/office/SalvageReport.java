@@ -35,6 +35,14 @@ final class SalvageReport {
                   RecoveredFolders.WHOLE,
                   RecoveredFolders.TRASH));
     }
+    if (found.files() > 0) {
+      lines.add(
+          "A snapshot that the catalogue lacked does not come back."
+              + (found.snapshots().isEmpty()
+                  ? ""
+                  : " Below %s are only those files of %s that nothing else had."
+                      .formatted(RecoveredFolders.INCOMPLETE_TRASH, some(found.snapshots()))));
+    }
     if (!found.uncertain().isEmpty()) {
       lines.add(
           "These are whole, but their put or job may not have been committed: "

@@ -87,6 +87,7 @@ public final class StatusJson {
     json.addProperty("reason", peer.getReason());
     json.addProperty("since", Instant.ofEpochMilli(peer.getSinceMillis()).toString());
     json.add("outputs", JsonOption.array(peer.getOutputsList(), StatusJson::of));
+    json.addProperty("outputs_incomplete", peer.getOutputsIncomplete());
     return json;
   }
 

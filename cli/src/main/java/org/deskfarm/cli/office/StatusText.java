@@ -104,7 +104,7 @@ public final class StatusText {
           "quarantined",
           "%s, since %s: %s"
               .formatted(peer.getPeer(), Units.date(peer.getSinceMillis()), peer.getReason()));
-      table.row("", outputs(peer.getOutputsList()));
+      table.row("", outputs(peer.getOutputsList(), peer.getOutputsIncomplete()));
     }
     return table + (everyPeer ? "\n" + peers(status) : "");
   }
@@ -133,9 +133,12 @@ public final class StatusText {
         + " of the seats are back and have chosen a leader";
   }
 
-  private static String outputs(List<CommittedOutput> outputs) {
+  private static String outputs(List<CommittedOutput> outputs, boolean incomplete) {
     if (outputs.isEmpty()) {
-      return "it worked on no committed output";
+      return incomplete
+          ? "it may have worked on outputs from before a recovery or an upgrade, of which there is"
+              + " no record"
+          : "it worked on no committed output";
     }
     List<String> latest =
         outputs.reversed().stream()
@@ -146,7 +149,9 @@ public final class StatusText {
                         + output.getJob()
                         + ")")
             .toList();
-    return "it worked on " + firstOf(latest);
+    return "it worked on "
+        + firstOf(latest)
+        + (incomplete ? ", and perhaps on others of which there is no record" : "");
   }
 
   private static String firstOf(List<String> all) {

@@ -134,9 +134,11 @@ function showQuarantine(peers) {
   fill(byId('quarantine').lastElementChild, ...peers.flatMap(peer => {
     const latest = peer.outputs.toReversed().slice(0, NAMED).map(output => `${output.path} (job ${output.job})`);
     const more = peer.outputs.length > NAMED ? ` and ${number(peer.outputs.length - NAMED)} more` : '';
+    const none = peer.outputs_incomplete ? 'no output that is on record' : 'no committed output';
+    const others = peer.outputs_incomplete ? ', and perhaps on others' : '';
     return [
       element('p', 'warn', `PC ${peer.name}, since ${new Date(peer.since).toLocaleString()}: ${peer.reason}.`),
-      element('p', 'note', `It worked on ${latest.join(', ') || 'no committed output'}${more}. `
+      element('p', 'note', `It worked on ${latest.join(', ') || none}${more}${others}. `
         + `Once it is repaired, run: deskfarm peer clear ${peer.name}`),
     ];
   }));

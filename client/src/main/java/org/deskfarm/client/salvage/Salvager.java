@@ -44,6 +44,7 @@ import org.deskfarm.format.wire.Tag;
 import org.deskfarm.format.wire.TagBatch;
 import org.deskfarm.format.wire.TagPage;
 import org.deskfarm.format.wire.TaggedFile;
+import org.deskfarm.format.wire.TaggedFolder;
 import org.deskfarm.format.wire.UserGroup;
 
 /**
@@ -75,6 +76,7 @@ public final class Salvager {
    *
    * @param files can be brought back
    * @param uncertain the paths of those that were about to be committed, and may not have been
+   * @param snapshots those of which some of the files are all that is left
    * @param waiting more files are whole, but in what is {@code incomplete}
    * @param incomplete the paths of files and folders that lack a chunk or a file
    * @param nameless how many more files lack their first chunk, which has the name
@@ -85,6 +87,7 @@ public final class Salvager {
   public record Findings(
       long files,
       SortedSet<String> uncertain,
+      SortedSet<String> snapshots,
       long waiting,
       SortedSet<String> incomplete,
       long nameless,
@@ -141,6 +144,16 @@ public final class Salvager {
             .filter(commit -> !commit.isKnownToBeMade())
             .flatMap(Commit::files)
             .map(tree::pathOf)
+            .collect(Collectors.toCollection(TreeSet::new)),
+        commits.stream()
+            .flatMap(Commit::files)
+            .filter(TaggedFile::getOnlyInSnapshot)
+            .map(
+                file ->
+                    tree.above(file).stream()
+                        .findFirst()
+                        .map(TaggedFolder::getName)
+                        .orElse(file.getName()))
             .collect(Collectors.toCollection(TreeSet::new)),
         commits(true).flatMap(Commit::files).count(),
         solution.incomplete(),

@@ -287,6 +287,13 @@ public final class Coordinator implements Replica {
     }
     Reply.Builder reply = jobs.apply(record, user, time);
     quarantine.follow(record, reply.getJob().getStatus());
+    if (record.hasCommit()) {
+      quarantine.prune(
+          reply.getJob().getStatus().getJob(),
+          () -> catalogue.storedOutputs()::contains,
+          // A table may have been moved away.
+          path -> !catalogue.exists(path) || catalogue.names.isTable(path));
+    }
     noteReads(record, reply.getJob().getStatus().getJob());
     return reply;
   }

@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.deskfarm.format.wire.CommittedOutput;
 import org.deskfarm.format.wire.JobRecord;
@@ -19,6 +21,9 @@ import org.deskfarm.format.wire.QuarantinedPeer;
 
 /** The replicated set of peers that may not compute. {@code QuarantineLeader} decides on them. */
 public final class Quarantine {
+  /** Every status carries them. */
+  private static final int MOST_LISTED = 5_000;
+
   private final Map<String, QuarantinedPeer> peers = new TreeMap<>();
   private final Set<String> cleared = new TreeSet<>();
   private final Provenance provenance;
@@ -43,13 +48,16 @@ public final class Quarantine {
     } else if (peers.containsKey(peer)) {
       return false;
     }
+    List<CommittedOutput> outputs = provenance.take(peer);
+    int unlisted = Math.max(0, outputs.size() - MOST_LISTED);
     peers.put(
         peer,
         QuarantinedPeer.newBuilder()
             .setPeer(peer)
             .setReason(change.getReason())
             .setSinceMillis(time)
-            .addAllOutputs(provenance.take(peer))
+            .addAllOutputs(outputs.subList(unlisted, outputs.size()))
+            .setOutputsIncomplete(provenance.hasGaps() || unlisted > 0)
             .build());
     return true;
   }
@@ -79,6 +87,17 @@ public final class Quarantine {
     provenance.follow(job);
   }
 
+  /**
+   * To be called when a job has committed. Now and then it forgets the old jobs whose outputs are
+   * gone.
+   *
+   * @param keepsRows whether a later job may have left an earlier one's rows at this path, as in a
+   *     table. It then answers for that one's workers
+   */
+  public void prune(long job, Supplier<LongPredicate> storedJobs, Predicate<String> keepsRows) {
+    provenance.prune(job, storedJobs, keepsRows);
+  }
+
   /** A job's output rests on these PCs' kept runs as much as on its own tasks. */
   public void reuses(long job, List<String> makers) {
     makers.forEach(peer -> provenance.worked(job, peer));
@@ -87,7 +106,7 @@ public final class Quarantine {
   /** A recovery fails every running job, and the lost history may have undone a clear. */
   public void recovered() {
     cleared.clear();
-    provenance.runningJobsFailed();
+    provenance.recovered();
   }
 
   public boolean contains(String peer) {

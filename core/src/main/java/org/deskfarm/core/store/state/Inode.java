@@ -37,7 +37,7 @@ public final class Inode {
   public String owner;
 
   /** Whose quota a file counts against: whoever wrote it, since anyone can give one away. */
-  String payer;
+  public String payer;
 
   /** When it was made or, for a folder, last moved. */
   public long createdMillis;

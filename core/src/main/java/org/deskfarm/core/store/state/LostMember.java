@@ -156,6 +156,9 @@ final class LostMember {
           + " has forgotten the tokens of up to 100 statements, which would act again if they were"
           + " repeated.";
     }
+    if (!member.startsWith("part-")) {
+      throw TableFolder.unnameable(tablePath);
+    }
     int part = TableNames.numberOfPart(member);
     head.clearParts().addAllParts(runs(each -> each != part));
     return file == null
@@ -235,7 +238,8 @@ final class LostMember {
             .setCommit(head.getCommit() + 1)
             .addAllParts(runs)
             .setNextPart(old.getNextPart())
-            .setLineage(old.getLineage())
+            .setLineage(
+                old.getLineage().toBuilder().setBranch(Inode.hashed(head.getCommit(), aside)))
             .addAllMadeFrom(old.getMadeFromList())
             .build();
     folder.attach(List.of(TableNames.head(own.getCommit())), headFile(own), owner, 0);

@@ -404,6 +404,10 @@ public final class Namespace {
     }
   }
 
+  public boolean isTable(String path) {
+    return TableFolder.is(find(path));
+  }
+
   /** Null unless a tidy path lies inside a declared table. */
   public @Nullable String tableAbove(String path) {
     for (String above = path; !above.equals(Paths.ROOT); ) {

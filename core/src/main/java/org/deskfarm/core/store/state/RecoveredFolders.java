@@ -29,8 +29,8 @@ public final class RecoveredFolders {
   public static final String WHOLE = "/recovered";
   public static final String TRASH = "/recovered-trash";
   public static final String INCOMPLETE = "/recovered-incomplete";
+  public static final String INCOMPLETE_TRASH = INCOMPLETE + "-trash";
 
-  private static final String INCOMPLETE_TRASH = INCOMPLETE + "-trash";
   private static final String STAGE = "/recovering-";
 
   /** No user can have this name. */
@@ -100,11 +100,12 @@ public final class RecoveredFolders {
       boolean shares = found.getFiles(files.size()).getSameColumns();
       files.add(
           Inode.file(file.getOwner(), file.getCreatedMillis(), file.getManifest())
+              .paidBy(file.getPayer().isEmpty() ? file.getOwner() : file.getPayer())
               .countColumns(!shares));
       files.getLast().setSharing(file.getSharing().toBuilder());
       boolean removed = tree.isRemoved(file);
       String top =
-          found.getIncomplete()
+          found.getIncomplete() || file.getOnlyInSnapshot()
               ? (removed ? INCOMPLETE_TRASH : INCOMPLETE)
               : (removed ? TRASH : WHOLE);
       if (!(found.getIncomplete() && isMarker(file))) {

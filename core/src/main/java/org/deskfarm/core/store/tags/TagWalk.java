@@ -200,6 +200,8 @@ final class TagWalk {
     return file.setName(named.name())
         .setParent(named.folder().id())
         .setOwner(named.file().owner)
+        .setPayer(named.file().payer.equals(named.file().owner) ? "" : named.file().payer)
+        .setOnlyInSnapshot(named.file().onlyInSnapshots)
         .setUnnumbered(named.file().birth == 0 && named.file().preparation == 0)
         .setCreatedMillis(named.file().createdMillis)
         .setManifest(manifest)

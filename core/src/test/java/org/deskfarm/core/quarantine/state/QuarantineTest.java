@@ -51,6 +51,42 @@ class QuarantineTest {
     assertThat(quarantine.mayHaveWorkedOn("bad")).accepts(1, 300).rejects(2, 501);
   }
 
+  @Test
+  void anOutputIsNamedForAsLongAsItIsStoredAndATableForAllItsStatements() {
+    for (long job = 1; job <= 2_000; job++) {
+      String path =
+          job == 2 || job == 700 || job == 1_100
+              ? "/table"
+              : job % 2 == 1 && job > 1 ? "/nightly" : "/out" + job;
+      quarantine.follow(
+          JobRecord.newBuilder()
+              .setJob(job)
+              .setWon(TaskWon.newBuilder().setPeer(job <= 4 ? "bad" : "good"))
+              .build(),
+          JobStatus.newBuilder().setJob(job).setOutput(path).setState(JobState.COMMITTED).build());
+      long tablesLast = job < 700 ? 2 : job < 1_100 ? 700 : 1_100;
+      quarantine.prune(job, () -> each -> each == 1 || each == tablesLast, "/table"::equals);
+      if (job % 300 == 0) {
+        restore();
+      }
+    }
+
+    quarantine.apply(ADD, 5);
+
+    assertThat(quarantine.all().iterator().next().getOutputsList())
+        .extracting(CommittedOutput::getPath)
+        .containsExactly("/out1", "/table");
+    assertThat(quarantine.all().iterator().next().getOutputsIncomplete()).isFalse();
+  }
+
+  @Test
+  void afterARecoveryNoOutputIsVouchedFor() {
+    quarantine.recovered();
+    restore();
+    quarantine.apply(ADD, 5);
+    assertThat(quarantine.all().iterator().next().getOutputsIncomplete()).isTrue();
+  }
+
   private void won(long job, String peer, JobState state) {
     quarantine.follow(
         JobRecord.newBuilder().setJob(job).setWon(TaskWon.newBuilder().setPeer(peer)).build(),

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.Principals;
 import org.deskfarm.core.store.state.TaggedTree;
 import org.deskfarm.core.store.state.TypedStore;
 import org.deskfarm.format.wire.Sharing;
+import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.Tag;
 import org.deskfarm.format.wire.TaggedFolder;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** What a recovery brings back from the trash or a snapshot has only the rights in its tags. */
@@ -57,6 +62,51 @@ final class TaggedRightsTest {
                         set ->
                             assertThat(set.getPrincipalsList())
                                 .containsExactly(Principals.EVERYONE)));
+  }
+
+  @Test
+  void aWritersFilesComeBackAtHisCharge() throws IOException {
+    store.run("ann put /team a", "ann share-write /team bob", "bob put /team/b");
+    assertThat(salvaged().names.get("/recovered/team/b").payer).isEqualTo("bob");
+  }
+
+  @Test
+  void whatIsLeftOfASnapshotDoesNotPassForIt() throws IOException {
+    store.run("ann put /claims oct dec", "ann snapshot /claims", "ann purge /claims/dec");
+    Catalogue after = salvaged();
+    assertThat(after.exists("/recovered-trash/claims@q")).isFalse();
+    assertThat(after.exists("/recovered-incomplete-trash/claims@q/dec")).isTrue();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "recovery_loses_snapshot",
+      rank = Rank.LOST_DATA,
+      summary =
+          "A snapshot that a recovery's catalogue lacks doesn't come back. Its files do, but"
+              + " nothing says which of the live ones it had.",
+      failsWith = "the snapshot's unchanged file")
+  void aSnapshotComesBackWhole() throws IOException {
+    store.run("ann put /claims oct dec", "ann snapshot /claims", "ann purge /claims/dec");
+    Catalogue after = salvaged();
+    assertThat(List.of("/claims@q/oct", "/recovered/claims@q/oct", "/recovered-trash/claims@q/oct"))
+        .as("the snapshot's unchanged file")
+        .anyMatch(path -> after.names.findReadable(path) != null);
+  }
+
+  /** A new catalogue, with all that the tags tell of. */
+  private Catalogue salvaged() throws IOException {
+    var record = StoreRecord.newBuilder();
+    for (Tag tag : tags()) {
+      record
+          .getSalvageBuilder()
+          .addFoundBuilder()
+          .addAllFiles(tag.getFilesList())
+          .addAllFolders(tag.getFoldersList());
+    }
+    var catalogue = new Catalogue();
+    catalogue.apply(record.build(), new Identity(Identity.Role.ADMIN, "it"), 1_000);
+    return catalogue;
   }
 
   private List<Tag> tags() throws IOException {
