@@ -6,7 +6,7 @@
 
 **Cause.** Files that only a snapshot has are tagged as trash under its name. No tag says that a live file is in a snapshot too.
 
-**Fix.** Such a file's tag says so. It comes back below `/recovered-incomplete-trash`, and the report names the snapshot and says that it has not come back. A table in such a folder is [made whole](../recovering-tables.md), since its head lists its files.
+**Fix.** Such a file's tag says so. It comes back in `claims@Q4-remains`, and the report names that and says that the snapshot has not come back. The first fix put it below `/recovered-incomplete-trash`, where a procedure that searches `/recovered-trash` missed it. A table in such a folder is [made whole](../recovering-tables.md), since its head lists its files.
 
 **Test.** `TaggedRightsTest.whatIsLeftOfASnapshotDoesNotPassForIt`.
 

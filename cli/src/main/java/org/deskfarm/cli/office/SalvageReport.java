@@ -40,8 +40,8 @@ final class SalvageReport {
           "A snapshot that the catalogue lacked does not come back."
               + (found.snapshots().isEmpty()
                   ? ""
-                  : " Below %s are only those files of %s that nothing else had."
-                      .formatted(RecoveredFolders.INCOMPLETE_TRASH, some(found.snapshots()))));
+                  : " Below %s, these have only the files that nothing but their snapshot had: %s."
+                      .formatted(RecoveredFolders.TRASH, some(found.snapshots()))));
     }
     if (!found.uncertain().isEmpty()) {
       lines.add(

@@ -57,7 +57,7 @@ final class LostMember {
     table = requireNonNull(TableFolder.of(names.find(tablePath)));
     member = Paths.names(path.substring(tablePath.length())).getFirst();
     old = table.head();
-    long step = 1 + Math.floorMod(Inode.hashed(names.clock.date, member), COMMITS_TOLD_APART);
+    long step = 1L + Math.floorMod(Inode.hashed(names.clock.date, member), COMMITS_TOLD_APART);
     head = old.toBuilder().setCommit(old.getCommit() + step);
   }
 
@@ -94,7 +94,7 @@ final class LostMember {
     Clearance clearance = names.clearance(user);
     clearance.requireSight(path);
     boolean lost =
-        file != null && !file.isFolder()
+        (file != null && !file.isFolder())
             ? isOutOfReach(file)
             : Paths.parent(path).equals(tablePath) && table.missing().contains(member);
     if (!lost) {

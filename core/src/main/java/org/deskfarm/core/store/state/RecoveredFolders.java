@@ -29,8 +29,8 @@ public final class RecoveredFolders {
   public static final String WHOLE = "/recovered";
   public static final String TRASH = "/recovered-trash";
   public static final String INCOMPLETE = "/recovered-incomplete";
-  public static final String INCOMPLETE_TRASH = INCOMPLETE + "-trash";
 
+  private static final String INCOMPLETE_TRASH = INCOMPLETE + "-trash";
   private static final String STAGE = "/recovering-";
 
   /** No user can have this name. */
@@ -105,7 +105,7 @@ public final class RecoveredFolders {
       files.getLast().setSharing(file.getSharing().toBuilder());
       boolean removed = tree.isRemoved(file);
       String top =
-          found.getIncomplete() || file.getOnlyInSnapshot()
+          found.getIncomplete()
               ? (removed ? INCOMPLETE_TRASH : INCOMPLETE)
               : (removed ? TRASH : WHOLE);
       if (!(found.getIncomplete() && isMarker(file))) {

@@ -108,6 +108,9 @@ final class NamedFiles {
 
   static final Sharing OPEN = Sharing.getDefaultInstance();
 
+  /** Ends a snapshot's name, since the files that only it has must not pass for all of it. */
+  private static final String REMAINS = "-remains";
+
   private final Predicate<Inode> wanted;
 
   /**
@@ -183,7 +186,7 @@ final class NamedFiles {
     names.snapshots.forEach(
         (path, node) -> {
           kept.limitsOfOthers = names.snapshots.limitsOf(path);
-          kept.add(trash, path, node, OPEN);
+          kept.add(trash, path + REMAINS, node, OPEN);
         });
     found.files.addAll(kept.files);
     return found.files;

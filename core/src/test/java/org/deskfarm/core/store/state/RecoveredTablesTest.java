@@ -46,7 +46,7 @@ final class RecoveredTablesTest {
     Map<Long, Integer> acknowledged = states.getLast();
     store.catalogue = Catalogue.restore(older);
     office.catalogue().recovered(random);
-    office.job = 1_000_000 + kept;
+    office.job = 1_000_000L + kept;
 
     for (List<Commit> run : runs) {
       Map<String, Map<Long, Integer>> before = readable();

@@ -75,7 +75,7 @@ final class TaggedRightsTest {
     store.run("ann put /claims oct dec", "ann snapshot /claims", "ann purge /claims/dec");
     Catalogue after = salvaged();
     assertThat(after.exists("/recovered-trash/claims@q")).isFalse();
-    assertThat(after.exists("/recovered-incomplete-trash/claims@q/dec")).isTrue();
+    assertThat(after.exists("/recovered-trash/claims@q-remains/dec")).isTrue();
   }
 
   @Test
