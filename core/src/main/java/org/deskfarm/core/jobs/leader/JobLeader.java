@@ -88,7 +88,7 @@ public final class JobLeader implements SessionManager.Listener {
     var lateStarts = new LateStarts(jobs.storage(), principals);
     retries = new Retries(jobs, principals, lateStarts, context, this::follow);
     chains = new Chains(jobs, admission, lateStarts, retries, context, guard, this::follow);
-    forecasts = new Forecasts(jobs, context, scheduler::run, this::follow);
+    forecasts = new Forecasts(jobs, context, scheduler::run);
     direct = new DirectAdmission(jobs, principals, context);
     quotas = new JobQuotas(jobs, context, this::follow);
     queries = new JobQueries(jobs, context.times, this::status);

@@ -241,6 +241,7 @@ final class Dealer {
         others.stream()
             .filter(other -> !other.equals(run) && !other.slight())
             .filter(other -> other.priority() >= run.priority())
+            .limit(2)
             .toList();
     return run.planner.mapsAreShort()
         && (rivals.isEmpty()

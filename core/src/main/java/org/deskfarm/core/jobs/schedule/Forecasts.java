@@ -48,7 +48,6 @@ public final class Forecasts {
   private final JobTable jobs;
   private final SchedulerContext context;
   private final LongFunction<@Nullable JobExecution> runs;
-  private final Runnable changed;
   private final Map<JobExecution, Entry> entries = new LinkedHashMap<>();
 
   /** For waiting jobs: how long until each has ended. */
@@ -59,14 +58,10 @@ public final class Forecasts {
   private long updatedAt;
 
   public Forecasts(
-      JobTable jobs,
-      SchedulerContext context,
-      LongFunction<@Nullable JobExecution> runs,
-      Runnable changed) {
+      JobTable jobs, SchedulerContext context, LongFunction<@Nullable JobExecution> runs) {
     this.jobs = jobs;
     this.context = context;
     this.runs = runs;
-    this.changed = changed;
     updatedAt = context.now();
   }
 
@@ -146,7 +141,7 @@ public final class Forecasts {
       var tally = Tally.newBuilder().setQueuedMillis((long) entry.queuedMillis);
       entry.queuedMillis = 0;
       context.records.append(
-          JobRecord.newBuilder().setJob(run.job.id()).setTally(tally), false, _ -> changed.run());
+          JobRecord.newBuilder().setJob(run.job.id()).setTally(tally), false, _ -> {});
     }
   }
 

@@ -63,8 +63,10 @@ final class Preemption {
     credits.clear();
 
     Victims victims = null;
+    // A thousand jobs may wait, but only as many as there are slots can give one up.
+    List<JobExecution> holders = runs.stream().filter(run -> run.demand() > 0).toList();
     for (JobExecution claimant : claimants) {
-      long surplus = runs.stream().mapToLong(other -> surplus(other, claimant)).sum();
+      long surplus = holders.stream().mapToLong(other -> surplus(other, claimant)).sum();
       long owed =
           surplus > 0 && claimant.hasWork()
               ? claimant.slotsFor(claimant.planner.waitingTasks())

@@ -90,7 +90,7 @@ final class LiveCopies {
   /** The job is over. */
   void close() {
     closed = true;
-    if (job.history.state() == JobState.COMMITTED) {
+    if (job.history.state() == JobState.COMMITTED || job.history.state() == JobState.CANCELLED) {
       inTurns(job.winners.all().toList().iterator(), this::ousted);
     } else {
       // A retry may enter them again at any moment.

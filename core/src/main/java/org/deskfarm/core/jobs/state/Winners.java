@@ -281,6 +281,7 @@ public final class Winners {
     TaskName task = winner.getTask();
     List<Winner> ousted = new ArrayList<>();
     Winner old = of(task);
+    long[] digestsBefore = digest.clone();
     if (old != null) {
       remove(old);
       ousted.add(old);
@@ -296,7 +297,13 @@ public final class Winners {
       maps.put(place(task), winner);
       count(winner, 1);
       // A random map may have run again: what was reduced from its first output is void.
-      ousted.addAll(voidStaleReduces());
+      if (shuffle.bands().stream()
+          .anyMatch(
+              band ->
+                  digest[band.getNumber()] != digestsBefore[band.getNumber()]
+                      && anyReduced(band))) {
+        ousted.addAll(voidStaleReduces());
+      }
     }
     weight += JobWeight.of(winner);
     namedFiles += namedFiles(winner);
@@ -393,6 +400,10 @@ public final class Winners {
       splitHashes[task.getSplits(i)] = Long.hashCode(map.getOutput().getSplitHashes(i));
     }
     return map.toBuilder().setOutput(map.getOutput().toBuilder().clearSplitHashes()).build();
+  }
+
+  private boolean anyReduced(Band band) {
+    return !reduces.subMap(band.getFirstRange(), band.getFirstRange() + band.getRanges()).isEmpty();
   }
 
   private List<Winner> voidStaleReduces() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.SubmitJob;
@@ -46,6 +47,29 @@ class ManyJobsTest {
     assertThat(costOfDealing(200_000))
         .as("bytes allocated to deal 200 maps")
         .isLessThan(5 * inASmallJob);
+  }
+
+  @Test
+  void theCostOfQueuedJobsDoesNotGrowWithTheirSquare() {
+    long few = costOfQueue(100);
+
+    assertThat(costOfQueue(800)).as("bytes allocated in 10 s").isLessThan(20 * few);
+  }
+
+  private static long costOfQueue(int jobs) {
+    var scene = new Scene(1, new Office.Plan(4, 1, 2, 0), 1);
+    var answered = new AtomicInteger();
+    for (int job = 0; job < jobs; job++) {
+      SubmitJob.Builder submit = scene.generator(1_000, 100);
+      scene.user.station.loop.execute(
+          () -> scene.user.submit(submit, _ -> answered.incrementAndGet()));
+    }
+    scene.office.await("all are submitted", 60_000, () -> answered.get() == jobs);
+    scene.office.runFor(5_000);
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    scene.office.runFor(10_000);
+    return threads.getCurrentThreadAllocatedBytes() - before;
   }
 
   @Test
