@@ -96,7 +96,11 @@ final class TaskClaims {
 
   /** The reruns, and then the retries that no attempt is at. */
   Stream<TaskName> urgent() {
-    return Stream.concat(reruns.stream(), retries.stream().filter(this::needsAttempt));
+    return Stream.concat(reruns.stream(), openRetries());
+  }
+
+  Stream<TaskName> openRetries() {
+    return retries.stream().filter(this::needsAttempt);
   }
 
   /** Lists that were drawn up at the last review may name tasks that have been won since. */

@@ -19,6 +19,9 @@ final class UrgentTasks {
 
   private static final int MOST_RERUNS_PER_SLOT = 4;
 
+  /** Those that fetch or store take no slot, but each has a thread and a share of the port. */
+  private static final int MOST_RERUNS_UNDER_WAY_PER_SLOT = 16;
+
   private final LoggedJob job;
   private final SchedulerContext context;
   private final SplitIndex index;
@@ -55,8 +58,10 @@ final class UrgentTasks {
     if (!any()) {
       return null;
     }
-    return claims
-        .urgent()
+    long underWay = worker.attempts.stream().filter(each -> each.replaces != 0).count();
+    return (underWay < (long) MOST_RERUNS_UNDER_WAY_PER_SLOT * worker.slots()
+            ? claims.urgent()
+            : claims.openRetries())
         .filter(rebuildLimit::admits)
         .filter(task -> wanted.test(task) && isFor(worker, task) && runnable(task))
         .findFirst()
