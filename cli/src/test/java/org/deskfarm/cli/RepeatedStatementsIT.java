@@ -1,17 +1,24 @@
 package org.deskfarm.cli;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.deskfarm.client.Cluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A statement with a token acts once, and every kind of statement takes its turn alike. */
+/** Statements that are repeated, or that meet one another: each acts once, on one version. */
 final class RepeatedStatementsIT extends WithTwins {
   private static final List<List<String>> STEPS =
       List.of(
@@ -154,6 +161,83 @@ final class RepeatedStatementsIT extends WithTwins {
     String job = twins.sql("INSERT INTO '/people' VALUES ('Other')", "--detach").strip();
     twins.ok(List.of("table", "erase", "/people", "--keys=/request", "--after=" + job));
     assertThat(twins.sql("FROM '/people@q4'")).isEqualTo("name\n");
+  }
+
+  @Test
+  void aWaitingQueryNeverReadsAViewThatHasBeenReplaced() throws Exception {
+    twins.sql("CREATE VIEW '/waits/view' AS SELECT 1 AS n");
+    twins.sql("CREATE VIEW '/waits/same' AS SELECT 1 AS n");
+    Path gate = write("gate", "");
+    twins.put("line", "SELECT 1 AS n");
+    String night =
+        twins
+            .ok(
+                List.of(
+                    "stream",
+                    "--input=/line",
+                    "--output=/waits/night",
+                    "--reducers=0",
+                    "--detach",
+                    "--mapper=bash -c 'while [ -e " + gate + " ]; do sleep 0.1; done; cat'"))
+            .strip();
+    List<String> reports =
+        Stream.of("view", "same")
+            .map(
+                view ->
+                    twins
+                        .sql(
+                            "FROM '/waits/" + view + "'",
+                            "--output=/waits/of-" + view,
+                            "--after=" + night,
+                            "--detach")
+                        .strip())
+            .toList();
+    try {
+      twins.sql("CREATE OR REPLACE VIEW '/waits/view' AS SELECT 2 AS n");
+    } finally {
+      Files.delete(gate);
+    }
+    assertThat(twins.run(List.of("job", "wait", reports.getFirst())).err())
+        .contains("the view /waits/view was replaced");
+    twins.ok(List.of("job", "wait", reports.getLast()));
+  }
+
+  @Test
+  void anEmptyAnswerWithOtherColumnsIsAnotherVersion() throws Exception {
+    List<Long> versions = new ArrayList<>();
+    try (Cluster cluster = farm.connect()) {
+      for (String column : List.of("a", "b")) {
+        twins.sql("SELECT 1 AS " + column + " WHERE false", "--output=/empty/none", "--replace");
+        versions.add(cluster.names().versionOf("/empty"));
+      }
+    }
+    assertThat(versions).doesNotHaveDuplicates();
+  }
+
+  /** The writer commits as often as it can, and these statements take far longer to plan. */
+  @Test
+  void aBusyWriterFailsNoReader() throws Exception {
+    twins.sql("CREATE TABLE '/busy' AS SELECT 0 AS n");
+    twins.sql("CREATE TABLE '/busy-copy' (n BIGINT)");
+    var stop = new AtomicBoolean();
+    var writer =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!stop.get()) {
+                twins.sql("INSERT INTO '/busy' VALUES (1)");
+              }
+            });
+    String slow =
+        IntStream.range(1, 1500)
+            .mapToObj(each -> "(n * " + each + " = -1)::INTEGER")
+            .collect(joining(", ", "SELECT max(greatest(", ")) AS n FROM '/busy'"));
+    try {
+      assertThat(twins.sql(slow)).isEqualTo("n\n0\n");
+      assertThat(twins.sql("INSERT INTO '/busy-copy' " + slow)).isEqualTo("1\n");
+    } finally {
+      stop.set(true);
+      writer.get();
+    }
   }
 
   private void run(List<String> script) {

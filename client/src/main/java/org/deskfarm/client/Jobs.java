@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -25,6 +26,7 @@ import org.deskfarm.engine.stream.ShippedScripts;
 import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.AttemptLog;
 import org.deskfarm.format.wire.GivenToken;
+import org.deskfarm.format.wire.HoldWriters;
 import org.deskfarm.format.wire.JobList;
 import org.deskfarm.format.wire.JobReply;
 import org.deskfarm.format.wire.JobRequest;
@@ -158,6 +160,17 @@ public final class Jobs {
       if (refused.reason() != Refusal.Reason.EXISTS) {
         throw refused;
       }
+    }
+  }
+
+  /** Asks that new jobs and puts leave these names alone for a while. It may not be granted. */
+  public void holdWriters(List<String> paths, Duration time)
+      throws Unreachable, InterruptedException {
+    var hold = HoldWriters.newBuilder().addAllPaths(paths).setMillis(time.toMillis());
+    try {
+      var _ = ask(JobRequest.newBuilder().setHoldWriters(hold));
+    } catch (Refused _) {
+      // The reader's next try meets whatever is wrong with them.
     }
   }
 

@@ -18,6 +18,8 @@ import org.deskfarm.client.Names;
 import org.deskfarm.client.get.NotATable;
 import org.deskfarm.client.get.ViewFound;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.jobs.leader.PendingOutputs;
+import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.declared.ChangeColumns;
 import org.deskfarm.format.schema.ChunkRuns;
@@ -154,6 +156,13 @@ final class ChangeDraft {
                 String.join(
                     ", ", Collections.nCopies(table.definition().getColumnsCount(), "NULL")));
     return submit(table, Insertion.of(none), List.of(), ErasedKeys.NONE, TableChange.newBuilder());
+  }
+
+  /** What it has tried to read, but for its own table. */
+  List<String> inputs(String table) {
+    return drafter.names().stream()
+        .filter(name -> !PendingOutputs.touches(name, Paths.tidy(table)))
+        .toList();
   }
 
   TableDescription filesOf(String path) throws IOException, InterruptedException {

@@ -210,12 +210,16 @@ public final class Queries {
   public SubmittedQuery submit(
       QueryPlanner planner, Statement statement, SubmitJob job, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
+    var replanning = new Replanning(jobs);
     for (int tries = 1; ; tries++) {
-      SubmitJob query = plan(planner, statement, job, watcher);
+      QueryDrafter drafter = drafter(planner, job, watcher);
       try {
+        SubmitJob query = plan(drafter, planner, statement, job, watcher);
+        drafter.requireOptionsUsed();
         return submit(query);
       } catch (Refused refused) {
         requireRetryable(refused, tries);
+        replanning.overtaken(drafter.names());
       }
     }
   }
@@ -283,6 +287,7 @@ public final class Queries {
     if (sink.needsJob() || !DirectQueries.isPlain(job, statement.limits)) {
       return ask(afresh.submit(), afresh, statement.typed, watcher, sink);
     }
+    var replanning = new Replanning(jobs);
     for (int tries = 0; ; tries++) {
       QueryDrafter drafter = drafter(planner, job, watcher);
       if (tries == 0) {
@@ -302,6 +307,7 @@ public final class Queries {
         }
       } catch (Refused refused) {
         requireRetryable(refused, tries);
+        replanning.overtaken(drafter.names());
         continue;
       } catch (RefusedStatementException | NotATable unfit) {
         if (tries == 0 && drafter.isOutdated()) {

@@ -65,6 +65,7 @@ final class QueryDrafter {
   /** For each table of the last draft. */
   private final List<ChunkSkipper> skippers = new ArrayList<>();
 
+  private final Set<String> opened = new LinkedHashSet<>();
   private boolean trusting;
 
   /** The watcher hears of any job that has to find a table's types first. */
@@ -197,6 +198,11 @@ final class QueryDrafter {
     return false;
   }
 
+  /** The tables and views that it has tried to read. */
+  List<String> names() {
+    return List.copyOf(opened);
+  }
+
   /** The hidden paths in all its tables. */
   List<String> leftOut() {
     return described.values().stream()
@@ -280,7 +286,9 @@ final class QueryDrafter {
     DescribedTable known = described.get(path);
     if (known != null) {
       return known;
-    } else if (OptionsInForce.any(forOutputs)) {
+    }
+    opened.add(path);
+    if (OptionsInForce.any(forOutputs)) {
       return describe(path, _ -> false);
     }
     known = recent.get(path);

@@ -34,7 +34,7 @@ public final class TableStatements {
   }
 
   private interface Attempt {
-    Optional<JobStatus> make() throws IOException, InterruptedException;
+    Optional<JobStatus> make(ChangeDraft draft) throws IOException, InterruptedException;
   }
 
   private final Names names;
@@ -64,7 +64,8 @@ public final class TableStatements {
     GivenToken token = token(read.path(), statement, job);
     return inTurn(
         read.path(),
-        () -> {
+        () -> new ChangeDraft(queries, planner, statement, job, watcher),
+        draft -> {
           Optional<JobStatus> done = spent(token);
           if (done.isPresent() && !read.dependsOnInput()) {
             return done;
@@ -72,7 +73,6 @@ public final class TableStatements {
             drop(drop, token);
             return Optional.empty();
           }
-          var draft = new ChangeDraft(queries, planner, statement, job, watcher);
           try {
             return submit(plan(read, draft, !job.getToken().isEmpty()));
           } catch (Refused | NotATable | RefusedStatementException unfit) {
@@ -212,7 +212,7 @@ public final class TableStatements {
   Optional<JobStatus> submit(
       String path, Supplier<ChangeDraft> drafts, Planning planning, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
-    return inTurn(path, () -> submit(planning.plan(drafts.get())), watcher);
+    return inTurn(path, drafts, draft -> submit(planning.plan(draft)), watcher);
   }
 
   private Optional<JobStatus> submit(@Nullable SubmitJob change)
@@ -221,12 +221,15 @@ public final class TableStatements {
   }
 
   /** It tries for as long as it is other writers who get in first. */
-  private Optional<JobStatus> inTurn(String path, Attempt attempt, Jobs.Watcher watcher)
+  private Optional<JobStatus> inTurn(
+      String path, Supplier<ChangeDraft> drafts, Attempt attempt, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
     long lastWriter = 0;
+    var replanning = new Replanning(jobs);
     for (int tries = 1; ; tries++) {
+      ChangeDraft draft = drafts.get();
       try {
-        return attempt.make();
+        return attempt.make(draft);
       } catch (Refused refused) {
         if (refused.reason() != Refusal.Reason.CHANGED) {
           throw refused;
@@ -236,8 +239,11 @@ public final class TableStatements {
         if (writer.getJob() != lastWriter && writer.getJob() != 0) {
           lastWriter = jobs.await(writer, watcher).getJob();
           tries = 0;
+          replanning.beginAgain();
         } else if (tries == Jobs.MOST_SUBMITS) {
           throw refused;
+        } else {
+          replanning.overtaken(draft.inputs(path));
         }
       }
     }

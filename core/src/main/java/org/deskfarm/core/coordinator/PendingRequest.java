@@ -117,6 +117,12 @@ final class PendingRequest implements Call {
                 leader.authorizer().grantees.resolve(asked.getChangeRights(), caller());
             leader.store().handle(asked.toBuilder().setChangeRights(change).build(), this);
           });
+    } else if (asked.hasBeginPut() && !asked.getBeginPut().getCode()) {
+      leader
+          .jobs()
+          .holds
+          .afterReaders(
+              asked.getBeginPut().getPath(), this, () -> leader.store().handle(asked, this));
     } else if (mayAlterInput && anyJobMayWait()) {
       decide(() -> leader.store().handle(asked, this));
     } else {

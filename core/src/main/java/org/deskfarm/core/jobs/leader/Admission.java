@@ -46,6 +46,7 @@ import org.deskfarm.format.wire.StageStart;
 import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TableWrite;
+import org.deskfarm.format.wire.VersionRead;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,6 +169,9 @@ public final class Admission {
   /** The rest of the decision on a job whose wait is over. */
   Admitted.Builder start(WaitingJob waiting, List<PrincipalSet> readers, int slots) {
     SubmitJob job = waiting.spec();
+    if (job.getProgram().hasQuery()) {
+      checkViews(waiting.history());
+    }
     Selection.Input input =
         select(job, waiting.history().submitter(), waiting.history().view().getSubmittedMillis());
     Admitted.Builder admitted = choose(job, input).clearInputReaders().addAllInputReaders(readers);
@@ -396,6 +400,20 @@ public final class Admission {
   private void checkUnchanged(String typed, long version, Identity user) {
     if (!storage.stillOpensAs(typed, version, user)) {
       throw new Refused(Reason.CHANGED, typed + " kept changing while the job was being submitted");
+    }
+  }
+
+  /** A query that waits has read only its views, whose text it carries. */
+  private void checkViews(JobHistory query) {
+    for (VersionRead view : query.recipe().getVersionsList()) {
+      Selection now = storage.selection(query.submitter());
+      now.requireReadable(view.getPath());
+      if (!now.versions().contains(view)) {
+        throw new Refused(
+            Reason.INVALID,
+            "the view %s was replaced or removed while the query waited; submit it again"
+                .formatted(view.getPath()));
+      }
     }
   }
 

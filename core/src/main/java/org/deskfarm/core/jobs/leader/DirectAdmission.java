@@ -47,7 +47,10 @@ final class DirectAdmission {
   /** A record costs every seat a sync, so queries that come thicker than this share one. */
   private static final long ROUND_MILLIS = 100;
 
-  private record Asked(BeginDirect query, Call call) {}
+  /**
+   * @param readers those who could read its tables when it arrived
+   */
+  private record Asked(BeginDirect query, Call call, String readers) {}
 
   private final List<Asked> nextRound = new ArrayList<>();
   private long roundAt = Long.MIN_VALUE / 2;
@@ -61,17 +64,26 @@ final class DirectAdmission {
     this.context = context;
   }
 
+  /** Its tables need only be today's now. The round shows that this was the leader then. */
   void begin(BeginDirect query, Call call) {
+    String readers;
+    try {
+      readers = String.join("\n", checked(query, call.caller()).readingUsers());
+      query.getReadMap().forEach((path, version) -> requireVersion(path, version, call.caller()));
+    } catch (Refused refused) {
+      call.read(() -> Reply.newBuilder().setRefusal(refused.toMessage()));
+      return;
+    }
     call.postpone();
-    nextRound.add(new Asked(query, call));
+    nextRound.add(new Asked(query, call, readers));
     if (nextRound.size() == 1) {
       context.loop.after(Math.max(0, roundAt + ROUND_MILLIS - context.now()), this::logRound);
     }
   }
 
   /**
-   * The record of the reads also confirms the leader, so each query is judged behind it. The look
-   * before it only keeps refused queries off the record.
+   * The record of the reads also confirms the leader, so each query's rights are judged behind it.
+   * The look before it only keeps refused queries off the record.
    */
   private void logRound() {
     roundAt = context.now();
@@ -111,7 +123,7 @@ final class DirectAdmission {
   private void answer(Asked asked, boolean onRecord) {
     Call call = asked.call;
     try {
-      DirectPlaces.Builder places = call.guarded(() -> admit(asked.query, call.caller()));
+      DirectPlaces.Builder places = call.guarded(() -> admit(asked));
       if (!onRecord) {
         throw new Refused(Reason.CHANGED, "its tables kept changing while it was being planned");
       }
@@ -121,9 +133,16 @@ final class DirectAdmission {
     }
   }
 
-  private DirectPlaces.Builder admit(BeginDirect query, Identity user) {
-    String readers = String.join("\n", checked(query, user).readingUsers());
-    return places(Digests.of(readers), query.getObjectsList()).setCircle(circle(readers));
+  private DirectPlaces.Builder admit(Asked asked) {
+    var _ = checked(asked.query, asked.call.caller());
+    return places(Digests.of(asked.readers), asked.query.getObjectsList())
+        .setCircle(circle(asked.readers));
+  }
+
+  private void requireVersion(String path, long version, Identity user) {
+    if (!jobs.storage().stillOpensAs(path, version, user)) {
+      throw new Refused(Reason.CHANGED, path + " kept changing while the query was being planned");
+    }
   }
 
   private Selection checked(BeginDirect query, Identity user) {
@@ -136,17 +155,10 @@ final class DirectAdmission {
             SubmitJob.newBuilder().setCurrentInput(query.getCurrentInput()),
             user.name());
     Selection tables = jobs.storage().selection(user);
-    query
-        .getReadMap()
-        .forEach(
-            (path, version) -> {
-              tables.requireReadable(path);
-              if (!jobs.storage().stillOpensAs(path, version, user)) {
-                throw new Refused(
-                    Reason.CHANGED, path + " kept changing while the query was being planned");
-              }
-              pending.checkInput(path);
-            });
+    for (String path : query.getReadMap().keySet()) {
+      tables.requireReadable(path);
+      pending.checkInput(path);
+    }
     return tables;
   }
 

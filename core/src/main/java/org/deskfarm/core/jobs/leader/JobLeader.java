@@ -56,6 +56,7 @@ public final class JobLeader implements SessionManager.Listener {
   /** A request that is answered when there is news, or at its deadline. */
   private record Held(long deadline, BooleanSupplier news, Runnable answer) {}
 
+  public final WriterHolds holds;
   private final SchedulerContext context;
   private final JobTable jobs;
   private final Admission admission;
@@ -81,6 +82,7 @@ public final class JobLeader implements SessionManager.Listener {
       Replica.Log log,
       StepGuard guard) {
     this.jobs = jobs;
+    holds = new WriterHolds(loop, jobs.storage());
     admission = new Admission(jobs, store.jobMemoryLimit(), log.release().getVersion());
     context = new SchedulerContext(loop, sessionManager, store, log);
     scheduler = new Scheduler(context, jobs, log.release().getVersion(), this::follow);
@@ -101,7 +103,13 @@ public final class JobLeader implements SessionManager.Listener {
       throw new Refused(Reason.FORBIDDEN, "these credentials don't allow that request");
     }
     switch (request.getKindCase()) {
-      case SUBMIT -> submit(request.getSubmit(), call);
+      case SUBMIT ->
+          holds.afterReaders(
+              request.getSubmit().getOutput(), call, () -> submit(request.getSubmit(), call));
+      case HOLD_WRITERS -> {
+        holds.add(request.getHoldWriters(), call.caller());
+        call.answer(reply(JobReply.newBuilder()));
+      }
       case CANCEL -> {
         var record =
             JobRecord.newBuilder()
@@ -151,8 +159,7 @@ public final class JobLeader implements SessionManager.Listener {
             .missed(call.caller().name(), request.getMissedRuns());
         call.answer(reply(JobReply.newBuilder()));
       }
-      case HOLD_WRITERS, KIND_NOT_SET ->
-          throw new Refused(Reason.INVALID, "the request is of an unknown kind");
+      case KIND_NOT_SET -> throw new Refused(Reason.INVALID, "the request is of an unknown kind");
     }
   }
 

@@ -78,7 +78,7 @@ public final class PendingOutputs {
   }
 
   /** Whether a name or pattern takes in this folder or anything in it, once the folder exists. */
-  static boolean touches(String typed, String folder) {
+  public static boolean touches(String typed, String folder) {
     List<String> parts = Paths.names(Paths.tidyPattern(typed));
     List<String> names = Paths.names(folder);
     int shared = Math.min(parts.size(), names.size());

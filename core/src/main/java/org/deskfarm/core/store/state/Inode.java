@@ -89,6 +89,9 @@ public final class Inode {
   /** What {@link #version} last found, or 0. */
   private long version;
 
+  /** Likewise, of {@link #writings}. */
+  private long writings;
+
   private Inode(String owner, long createdMillis, @Nullable PackedManifest manifest) {
     this.owner = owner;
     payer = owner;
@@ -219,6 +222,19 @@ public final class Inode {
       version = hash;
     }
     return version;
+  }
+
+  /**
+   * Changes when any file is written anew, though it has the same objects or none. Its columns may
+   * then be others. Unlike {@link #version}, it is never stored.
+   */
+  long writings() {
+    if (!isFolder()) {
+      return isKeptState() ? 0 : ObjectIds.hash(ObjectIds.hash(createdMillis) + preparation);
+    } else if (writings == 0) {
+      writings = 1 + children.values().stream().mapToLong(Inode::writings).sum();
+    }
+    return writings;
   }
 
   /**
@@ -545,6 +561,7 @@ public final class Inode {
 
   private void alter() {
     version = 0;
+    writings = 0;
     uniform = null;
     if (origin != null) {
       origin = new Origin(origin.job, true);

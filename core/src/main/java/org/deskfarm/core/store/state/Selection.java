@@ -225,7 +225,12 @@ public final class Selection {
 
   /** Of all that has been matched so far: see {@link OpenedVersion}. */
   long openedVersion() {
-    return versions().stream().mapToLong(VersionRead::getVersion).sum() + tableLogs.hashCode();
+    return versions().stream().mapToLong(VersionRead::getVersion).sum()
+        + matched.values().stream()
+            .flatMap(nodes -> nodes.values().stream())
+            .mapToLong(Inode::writings)
+            .sum()
+        + tableLogs.hashCode();
   }
 
   /** The very users who may read all that has been matched so far, or else just everyone. */
