@@ -310,6 +310,38 @@ final class ChangedTablesIT extends WithTwins {
   }
 
   @Test
+  void aViewIsNoRecursionInAStatementThatHasOne() throws Exception {
+    both("CREATE VIEW '/united' AS SELECT 10 AS paid UNION ALL SELECT 100.50 ORDER BY 1");
+    both("CREATE VIEW '/plainly' AS SELECT 10 AS paid UNION ALL SELECT 100.50");
+    for (String view : List.of("/plainly", "/united")) {
+      twins.assertEqual(
+          "WITH RECURSIVE years(n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM years WHERE n < 2)"
+              + " SELECT sum(paid) FROM '"
+              + view
+              + "', years",
+          false,
+          List.of());
+    }
+  }
+
+  @Test
+  void aClauseEndsWhereDuckDbEndsIt() throws Exception {
+    both("CREATE TABLE '/tight' AS SELECT 'old' AS band, 10 AS paid, 1 AS \"end\", 2 AS \"from\"");
+    for (String value :
+        List.of(
+            "CASE WHEN paid < 5 THEN 1 ELSE 0END",
+            "CASE WHEN paid < 5THEN 1 ELSE 2.END",
+            "CASE WHEN paid < 5 THEN 1 ELSE 1_0.5e1END",
+            "m. end",
+            "m . /* a column */ from")) {
+      both("UPDATE '/tight' m SET band = " + value + ", paid = paid + 1");
+      twins.assertEqual("FROM '/tight'", false, List.of());
+    }
+    both("UPDATE '/tight' SET paid = 0WHERE paid < 0");
+    twins.assertEqual("FROM '/tight'", false, List.of());
+  }
+
+  @Test
   void aStatementCannotReachTheHiddenColumns() throws Exception {
     both("CREATE TABLE '/own' AS SELECT i AS id, i AS source_a, i AS row_b FROM range(6) t(i)");
     for (String name : List.of("rowid", "_row", "_source", "\"\1\"", "\"\2\"")) {

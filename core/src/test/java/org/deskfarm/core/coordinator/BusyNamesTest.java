@@ -9,6 +9,8 @@ import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +59,24 @@ final class BusyNamesTest {
     assertThat(held)
         .allMatch(line -> !line.replies().getLast().getWorking())
         .noneMatch(line -> line.replies().getLast().hasRefusal());
+  }
+
+  @Test
+  @KnownBug(
+      slug = "long_writers_fail_reader",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A query can fail with \"kept changing\" if long puts or jobs keep ending in its folder,"
+              + " faster than it can be planned.",
+      failsWith = "the put was committed during the hold")
+  void soDoesAPutThatHasBegun() {
+    var commit = Asks.begun(seat, ANN, "/busy/long", List.of("a"));
+    seat.have(ANN, hold());
+    LoneSeat.Line line = seat.send(ANN, Asks.commit(commit));
+    seat.loop.run(5_000);
+    assertThat(line.replies())
+        .as("the put was committed during the hold")
+        .allMatch(reply -> reply.getWorking());
   }
 
   private static Request.Builder hold() {

@@ -120,11 +120,14 @@ final class Clause {
   Clause upTo(Set<String> words) {
     int from = next;
     for (int cases = 0; !isEmpty(); next++) {
-      boolean compares = at("from") && next > 0 && all.get(next - 1).is("distinct");
-      if (cases == 0 && atAny(words) && !compares) {
+      boolean compares = at("from") && follows("distinct");
+      if (cases == 0 && atAny(words) && !compares && !follows(".")) {
         break;
       }
-      cases += at("case") ? 1 : at("end") ? -1 : 0;
+      // Any word is a name there.
+      if (!follows(".") && !follows("as")) {
+        cases += at("case") ? 1 : at("end") ? -1 : 0;
+      }
     }
     return new Clause(statement, all.subList(from, next));
   }
@@ -149,6 +152,9 @@ final class Clause {
     if (IntStream.range(next + 1, all.size())
         .anyMatch(at -> all.get(at - 1).is("columns") && all.get(at).is("("))) {
       throw unsupported("COLUMNS() as one value");
+    } else if (all.stream().skip(next).anyMatch(phrase -> phrase.is(","))) {
+      // In brackets, it would pass for a row.
+      throw unsupported(text() + " as one value");
     }
     return next + 1 == all.size() && at("default") ? "NULL" : text();
   }
@@ -156,6 +162,10 @@ final class Clause {
   /** Where the next phrase starts in the statement. */
   int position() {
     return isEmpty() ? statement.length() : all.get(next).start();
+  }
+
+  private boolean follows(String word) {
+    return next > 0 && all.get(next - 1).is(word);
   }
 
   private String text(int from, int to) {

@@ -26,18 +26,19 @@ public final class StoredViews {
     if (views.isEmpty()) {
       return statement;
     }
+    String plain = StatementText.withPlainSpaces(statement);
+    var words = new Clause(plain, SqlPhrase.of(plain));
+    // There, DuckDB would take a UNION for a recursion, and give it its first branch's types.
+    String table = words.at("with", "recursive") ? "%s%s AS (FROM (%s))" : "%s%s AS (%s)";
     String tables =
         views.entrySet().stream()
             .map(
                 view ->
-                    "%s%s AS (%s)"
-                        .formatted(
-                            SqlText.identifier(view.getKey()),
-                            givenNames(view.getValue()),
-                            view.getValue().getView()))
+                    table.formatted(
+                        SqlText.identifier(view.getKey()),
+                        givenNames(view.getValue()),
+                        view.getValue().getView()))
             .collect(joining(", "));
-    String plain = StatementText.withPlainSpaces(statement);
-    var words = new Clause(plain, SqlPhrase.of(plain));
     if (!words.take("with")) {
       return "WITH " + tables + " " + plain;
     }
