@@ -381,12 +381,6 @@ final class ChangedTablesIT extends WithTwins {
     outcomes.put(
         "AND " + largest + " WHEN MATCHED" + large + "WHEN NOT MATCHED BY SOURCE" + small,
         "large,large,100\nsmall,small,3900\n");
-    outcomes.put(
-        "WHEN MATCHED AND s.id = (SELECT id FROM '/tied-*.csv' o WHERE o.id % 10 = s.id % 10 ORDER"
-            + " BY paid LIMIT 1)"
-            + large
-            + "WHEN MATCHED THEN DELETE",
-        "large,large,10\n");
     for (var outcome : outcomes.entrySet()) {
       twins.sql(
           "CREATE OR REPLACE TABLE '/triage' AS SELECT id, '' AS band, '' AS desk FROM"
@@ -399,6 +393,12 @@ final class ChangedTablesIT extends WithTwins {
           .as(outcome.getKey())
           .isEqualTo("band,desk,n\n" + outcome.getValue());
     }
+    // Each row's own subquery may take another of the tied rows, so any number may be large.
+    String first =
+        "s.id = (SELECT id FROM '/tied-*.csv' o WHERE o.id % 10 = s.id % 10 ORDER BY paid LIMIT 1)";
+    twins.sql(merge + "WHEN MATCHED AND " + first + large + "WHEN MATCHED" + small, "--maps=8");
+    assertThat(twins.sql("SELECT count(*) AS n FROM '/triage' WHERE band = desk"))
+        .isEqualTo("n\n4000\n");
     assertThat(
             twins.refused(
                 merge
