@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonParser;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.deskfarm.client.Cluster;
+import org.deskfarm.client.Progress;
+import org.deskfarm.format.wire.OpenedFiles;
+import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +101,31 @@ final class TableUpkeepIT extends WithTwins {
     twins.sql("CREATE OR REPLACE TABLE '/twice' AS SELECT 1 AS id");
     assertThat(farm.refused("sync", "days", "/twice", "--settle=0s")).contains("may repeat");
     assertThat(twins.sql("FROM '/twice'")).isEqualTo("id\n1\n");
+  }
+
+  @Test
+  void aDownloadOutlastsACompactionAndManyCorrections() throws Exception {
+    twins.sql("CREATE TABLE '/long' AS FROM range(9) t(id)");
+    twins.sql("DELETE FROM '/long' WHERE id < 2");
+    var disturbed = new AtomicBoolean();
+    Progress corrections =
+        (_, _) -> {
+          for (int id = 2; id < 6 && !disturbed.get(); id++) {
+            twins.sql("DELETE FROM '/long' WHERE id = " + id);
+          }
+          disturbed.set(true);
+        };
+    try (Cluster client = farm.connect()) {
+      OpenedFiles opened = client.names().open("/long");
+      twins.ok(List.of("table", "compact", "/long", "--share=100%"));
+      for (int row = 0; row < 3; row++) {
+        twins.sql("INSERT INTO '/long' VALUES (9)");
+      }
+      Path copy = folder.resolve("long.csv");
+      client.store().table(opened, copy, TextOptions.getDefaultInstance(), corrections);
+      assertThat(disturbed).isTrue();
+      assertThat(copy).hasContent("id\n2\n3\n4\n5\n6\n7\n8\n");
+    }
   }
 
   @Test

@@ -104,10 +104,12 @@ public final class TableDownload {
 
   private TextOptions write(Path fetched, OutputStream out, Progress progress)
       throws IOException, InterruptedException {
+    // First, since a few corrections may take them away.
+    List<NamedFile> withVectors = download.withVectors(files);
     download.join(files, fetched, new byte[0], progress);
     List<Source> sources = new ArrayList<>();
     long start = 0;
-    for (NamedFile file : download.withVectors(files)) {
+    for (NamedFile file : withVectors) {
       sources.add(Source.ofFetched(file, fetched, start));
       start += file.getManifest().getSize();
     }

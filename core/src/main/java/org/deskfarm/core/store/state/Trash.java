@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import org.deskfarm.format.wire.Listing;
 import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.StoreFact;
+import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TrashFact;
 import org.jspecify.annotations.Nullable;
 
@@ -82,17 +83,24 @@ public final class Trash {
     enter(new Item(path, node, clock.elapsed + KEPT_MILLIS, replaced, closures, leftAt));
     if (replaced) {
       Set<String> payers = payersOf(node);
+      boolean parts = hasParts(node);
       var versions =
           items.stream()
               .filter(item -> item.replaced && item.path.equals(path))
               .filter(item -> item.node.owner.equals(node.owner))
               .filter(item -> payersOf(item.node).equals(payers))
+              .filter(item -> hasParts(item.node) == parts)
               .toList();
       versions.stream()
           .limit(Math.max(0, versions.size() - REPLACED_VERSIONS))
           .filter(item -> !inUse.test(item.node))
           .forEach(this::purge);
     }
+  }
+
+  /** Those that a table has retired count apart, or any two statements would end their readers. */
+  private static boolean hasParts(Inode version) {
+    return version.files().anyMatch(file -> file.packed().inTable() == TableFile.KindCase.PART);
   }
 
   private static Set<String> payersOf(Inode output) {
