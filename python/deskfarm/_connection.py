@@ -10,10 +10,10 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager
 from typing import Any, Literal, TypeVar, overload
 
-from . import _functions, _parameters, _pickling, _results, _runs, _task
-from ._changes import Change, is_change
+from . import _functions, _parameters, _results, _runs, _tables, _task
+from ._changes import Change, is_query
 from ._cursor import Cursor
-from ._errors import InterfaceError, ProgrammingError
+from ._errors import DataError, InterfaceError, ProgrammingError
 from ._gateway import Gateway
 from ._query import Query
 from ._runs import Run
@@ -53,7 +53,7 @@ class Connection:
         The options are those of `deskfarm sql`, such as memory="4GB", task_timeout="1h" and maps=50.
         """
         request = {**_functions.with_env(options), "sql": statement, "parameters": _parameters.encode(params)}
-        return Change(self, request) if is_change(statement) else Query(self, request)
+        return Query(self, request) if is_query(statement) else Change(self, request)
 
     @overload
     def map(self, function: Callable[[Item], Result], items: Iterable[Item], *, detach: Literal[True],
@@ -92,16 +92,19 @@ class Connection:
         if output is None:
             return _runs.in_order(_functions.messages(query.to_arrow().to_batches()), len(listed), classes)
         job = query._store(output, replace, detach, _results.COLUMNS if listed else [])
-        run = Run(self._words, job, output, lambda path: self._results(path, classes))
-        return run if detach else self._results(output, classes)
+        run = Run(self._words, job, output, lambda path: self._results(path, call, classes))
+        return run if detach else self._results(output, call, classes)
 
     def results(self, path: str) -> list[Any]:
         """The list that map() has stored there. An object of a class that this process lacks has just its fields."""
-        return self._results(path, _pickling.own_class)
+        return self._results(path, None, None)
 
     def put_frame(self, frame: Any, path: str, *, replace: bool = False) -> None:
         """Stores a pandas or polars frame, or anything else that pyarrow takes for a table, for queries to read."""
-        table = _with_spelled_periods(_task.as_table(frame, unnamed_labels=True))
+        try:
+            table = _with_spelled_periods(_tables.as_table(frame, unnamed_labels=True))
+        except (OverflowError, TypeError, ValueError) as error:
+            raise DataError(str(error)) from error
         if len({name.lower() for name in table.column_names}) < table.num_columns or not table.num_columns:
             raise ProgrammingError("A table needs at least one column, and each needs a name of its own.")
         with tempfile.TemporaryDirectory(prefix="deskfarm-frame-") as folder:
@@ -110,18 +113,25 @@ class Connection:
                 table, file, row_group_size=_GROUP_ROWS, coerce_timestamps="us")
             _runs.run_command([*self._words, "put", *["--replace"] * replace, "--", file, os.fspath(path)])
 
-    def _results(self, path: str, classes: Sequence[type] | _results.FindClass) -> list[Any]:
+    def _results(self, path: str, call: _task.ItemCall | None, classes: Sequence[type] | None) -> list[Any]:
+        """They must be those of the call, if there is one."""
         rows = self._table(path).to_arrow()
-        if rows.column_names != [column.rpartition(",")[2] for column in _results.COLUMNS]:
+        names = [column.rpartition(",")[2] for column in _results.COLUMNS]
+        # A folder such as seed=5 adds a column.
+        if rows.column_names[:len(names)] != names:
             raise ProgrammingError(f"{path} is a table, and not the results of a map. Read it with sql().")
+        rows = rows.select(range(len(names)))
         pieces = (row for batch in rows.drop_columns("items").to_batches() for row in zip(*batch.to_pydict().values()))
         count = rows["items"][0].as_py() if len(rows) else 0
         if len(rows.filter(rows["pieces_left"].cast("bool"), "drop")) != len(rows) - count:
             raise ProgrammingError(f"{path} doesn't hold the results of just one whole map.")
-        return _runs.in_order(_results.from_rows(pieces), count, classes)
+        messages = list(_results.from_rows(pieces))
+        if call and not (count == call.count and all(message.endswith(call.mark) for message in messages)):
+            raise _runs.replaced(path)
+        return _runs.in_order(messages, count, classes)
 
     def _table(self, path: str) -> Query:
-        return self.sql("FROM '" + path.replace("'", "''") + "'")
+        return self.sql("FROM '/" + os.fspath(path).removeprefix("/").replace("'", "''") + "'")
 
     def cursor(self) -> Cursor:
         return Cursor(self.sql)
@@ -163,7 +173,7 @@ def _with_spelled_periods(table: Any) -> Any:
     """To Parquet, the month 2024-01 of pandas is the number 648, so queries would refuse its column."""
     pa = importlib.import_module("pyarrow")
     for place, field in enumerate(table.schema):
-        if _task.is_period(field.type):
+        if _tables.is_period(field.type):
             periods = field.type.to_pandas_dtype().__from_arrow__(table.column(place))
             texts = pa.array([None if gap else str(each) for each, gap in zip(periods, periods.isna())], pa.string())
             table = table.set_column(place, field.name, texts).replace_schema_metadata()

@@ -5,7 +5,7 @@ from typing import Any
 import pyarrow as pa  # type: ignore[import]
 
 from ._errors import DataError
-from ._task import elements
+from ._tables import elements
 
 _MICROS_PER_DAY = 86_400_000_000
 

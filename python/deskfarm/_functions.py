@@ -20,7 +20,8 @@ _MOST_BYTES = 100_000_000
 
 # The PCs need none of these installed. Each comes after those that it imports.
 _MODULES = [_task.CLOUDPICKLE, *(f"deskfarm._{name}" for name in [
-    "pandas_results", "results", "stored_rows", "task", "preloading", "watching", "serving"])]
+    "pandas_results", "own_objects", "results", "stored_rows", "tables", "rebuilding", "task", "preloading",
+    "serving"])]
 
 
 class Shipment:

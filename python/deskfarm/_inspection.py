@@ -1,32 +1,15 @@
-"""What a function's code and values show of the ways in which one item could affect the next.
-
-A fork for each item costs as much as a quick item does. Items may do without it if they can change only their own
-objects, which each gets anew, and the global random generators, which are reseeded. See journal/simulations.md.
-"""
+"""What a call refers to, from which the interpreter knows what it may do ahead of its forks."""
 
 import dis
 import inspect
-import re
 import sys
 import types
-from collections.abc import Callable, Iterable
 from typing import Any
 
-from ._preloading import COMPUTING_PACKAGES, Hints, codes_in, is_known
+from ._own_modules import is_own
+from ._preloading import Hints, codes_in, has_numba_threads, is_listed
 
-_SETTING = re.compile(r"(?i)_?(set|reset|register|enable|disable|use|patch).*|.*(option|config|setting|context)s?")
-_NOT_SETTINGS = frozenset("set setdefault setdiff1d setxor1d set_index reset_index set_axis set_params".split())
-
-# They reach what no name in the code shows.
-_ESCAPES = frozenset("""
-    eval exec compile open globals vars delattr getattr attrgetter methodcaller __import__ __builtins__ __dict__
-    __globals__ __setattr__ __subclasses__ __enter__ os sys ctypes ctypeslib LowLevelCallable ExternalFunction
-    tzset load_library read_pickle""".split())
-
-# Attributes of arrays and frames, and of no package.
-_PLAIN_ATTRIBUTES = frozenset(["columns", "index", "name", "shape"])
-
-_STORES = ("STORE_ATTR", "DELETE_ATTR")
+_RUN_BY_LOADING = ("__new__", "__setstate__", "__reduce__", "__reduce_ex__")
 
 
 class Sightings:
@@ -34,72 +17,37 @@ class Sightings:
 
     def __init__(self) -> None:
         self.codes: set[types.CodeType] = set()
-        # The installed ones that it refers to, and their functions.
-        self.packages: set[str] = set()
-        self.functions: set[str] = set()
-        self.roots: set[tuple[str, str]] = set()
+        # The installed ones, in the order in which they were met.
+        self._modules: dict[str, None] = {}
+        self._kinds: set[type] = set()
 
-    def note(self, value: Any, is_own: Callable[[str], bool]) -> None:
-        is_function = inspect.isroutine(value)
+    def note(self, value: Any) -> None:
+        self._kinds.add(type(value))
         if isinstance(value, types.ModuleType):
             module = value.__name__
         else:
-            module = getattr(value if is_function or isinstance(value, type) else type(value), "__module__", None) or ""
-        package = module.partition(".")[0]
-        if package in sys.modules and not is_own(package):
-            self.packages.add(package)
-            if not is_function:
-                kind = value if isinstance(value, type) else type(value)
-                self.roots.add((module, "" if isinstance(value, types.ModuleType) else kind.__qualname__))
-        # Pickles themselves use these.
-        if is_function and package not in ("cloudpickle", "deskfarm") and value is not getattr and not is_own(package):
-            self.functions.add(getattr(value, "__name__", ""))
+            is_named = inspect.isroutine(value) or isinstance(value, type)
+            module = getattr(value if is_named else type(value), "__module__", None) or ""
+        if module not in self._modules and module in sys.modules and not is_own(module):
+            self._modules[module] = None
 
-    def hints(self, function: object, first_imports: Iterable[str], loads_late: bool) -> Hints:
-        steps = [list(_steps(code)) for each in self.codes if not _is_generated(each) for code in codes_in(each)]
-        names = self.functions | {step.argval for code in steps for step in code if step.opcode in dis.hasname}
-        body = getattr(function, "__code__", None)
+    def names(self) -> set[str]:
+        return {name for each in self.codes for code in codes_in(each) for name in code.co_names}
+
+    def hints(self, first_imports: list[str]) -> Hints:
+        names = self.names()
+        has_numba = any(module.partition(".")[0] == "numba" for module in self._modules)
+        assigned = {step.argval for each in self.codes for code in codes_in(each) for step in dis.get_instructions(code)
+                    if step.opname in ("STORE_GLOBAL", "STORE_ATTR", "STORE_DEREF")}
         return Hints(
-            loads_late=loads_late,
-            has_strangers=not all(map(is_known, self.packages)),
+            modules=first_imports + list(filter(is_listed, self._modules)),
+            loads_ahead=(all(map(is_listed, self._modules)) and not any(map(_loads_by_own_code, self._kinds))
+                         and not (has_numba and has_numba_threads())),
             steers_imports=not names.isdisjoint(["environ", "putenv", "addsitedir"]) or {"sys", "path"} <= names,
-            imports=[(name, ()) for name in first_imports] + (_imports(body) if body else []),
-            assigned_globals=frozenset(_arguments(steps, "STORE_GLOBAL", "STORE_ATTR")),
-            only_computes=self._only_computes(steps, names),
-            roots=frozenset(self.roots | {(name, "") for name in _arguments(steps, "IMPORT_NAME")}),
-            names=frozenset(names))
-
-    def _only_computes(self, steps: list[list[dis.Instruction]], names: set[str]) -> bool:
-        packages = self.packages | {name.partition(".")[0] for name in _arguments(steps, "IMPORT_NAME")}
-        with_generated = (list(_steps(code)) for each in self.codes for code in codes_in(each))
-        of_self = {step.argval for code in with_generated for before, step in zip(code, code[1:])
-                   if step.opname in _STORES and before.opname.startswith("LOAD_FAST") and _last(before) == "self"}
-        return (packages <= COMPUTING_PACKAGES
-                and names.isdisjoint(_ESCAPES)
-                and not any(map(_SETTING.fullmatch, names - _NOT_SETTINGS))
-                and _arguments(steps, *_STORES) <= of_self | _PLAIN_ATTRIBUTES
-                and not ("numba" in packages and _arguments(steps, "STORE_GLOBAL")))
+            assigned=frozenset(assigned if names.isdisjoint(["globals", "setattr", "exec"]) else assigned | names))
 
 
-def _is_generated(code: types.CodeType) -> bool:
-    """As a data class's methods are. What `exec` or `python -c` has read has no file either."""
-    return code.co_filename == "<string>" and getattr(code, "co_qualname", code.co_name).startswith("__")
-
-
-def _steps(code: types.CodeType) -> Iterable[dis.Instruction]:
-    return (step for step in dis.get_instructions(code) if step.opname != "EXTENDED_ARG")
-
-
-def _arguments(steps: list[list[dis.Instruction]], *operations: str) -> set[str]:
-    return {step.argval for code in steps for step in code if step.opname in operations}
-
-
-def _last(load: dis.Instruction) -> object:
-    """From Python 3.13, one step may load two variables."""
-    return load.argval[-1] if isinstance(load.argval, tuple) else load.argval
-
-
-def _imports(body: types.CodeType) -> list[tuple[str, tuple[str, ...]]]:
-    steps = list(_steps(body))
-    return [(step.argval, taken.argval or ()) for level, taken, step in zip(steps, steps[1:], steps[2:])
-            if step.opname == "IMPORT_NAME" and level.argval == 0]
+def _loads_by_own_code(kind: type) -> bool:
+    """Which might open a file, or read the clock."""
+    methods = [] if issubclass(kind, type) else [getattr(kind, name, None) for name in _RUN_BY_LOADING]
+    return any(isinstance(each, types.FunctionType) and is_own(each.__module__ or "") for each in methods)

@@ -93,11 +93,17 @@ def _series(series: Any, index: Any, name: object, attrs: dict[Any, Any]) -> Any
 
 def _of_class(kind: Any, plain: Any, attributes: dict[str, object]) -> Any:
     """As with any pickle, the class's own constructor isn't called."""
+    kind = subclass(kind, type(plain))
     made = kind.__new__(kind)
     type(plain).__init__(made, plain)
     made.attrs = plain.attrs
     vars(made).update(attributes)
     return made
+
+
+def subclass(kind: type, base: type) -> Any:
+    """A stand-in for one of the user's classes has only its name."""
+    return kind if issubclass(kind, base) else type(kind.__name__, (base,), {})
 
 
 def _index(values: Any, name: object) -> Any:

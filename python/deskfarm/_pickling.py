@@ -6,41 +6,52 @@ import io
 import pickle
 import random
 import sys
-import threading
 import types
 from collections import Counter
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
-from pathlib import Path
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import cloudpickle  # type: ignore[import]
 
-from . import _results, _task
+from . import _own_classes, _own_modules, _rebuilding, _task, _views
 from ._errors import ProgrammingError
 from ._inspection import Sightings
+from ._own_modules import is_own, is_own_class
+from ._preloading import codes_in
 
 _PLAIN = (int, float, str, bytes)
 _SMALL_LENGTH = 100
 _CACHED_FUNCTION = type(functools.cache(abs))
 _DISPATCHING_CODE = getattr(functools.singledispatch(abs), "__code__")
 
-_registry_lock = threading.Lock()
-
 
 def members(call: _task.Call, items: Sequence[object], shares: int, classes: list[type]) -> dict[str, bytes]:
     """The shipment's pickles. The user's own classes in them are added to `classes`."""
-    with _own_modules_by_value():
-        common = _Common(classes)
-        made = {}
-        if items:
-            common.of_call = _sent_once(call, items)
-            made["items"] = _task.ItemTable.pack([_pickled(item, common) for item in items], shares)
-        whole = _Pickler(common)
-        whole.dump((call, common.objects, common.variables, decimal.getcontext()))
-        whole.dump((list(classes), *_watched(whole.generators, items)))
-        hints = common.seen.hints(call.function, ["pyarrow"] * (not items), loads_late=whole.has_polars)
-        return made | {"call": whole.file.getvalue(), "hints": pickle.dumps(hints)}
+    with _own_modules.by_value():
+        common = _Common()
+        made = _members(call, items, shares, common)
+        # Only a first pass shows whether the code asks for subclasses, and which arrays overlap.
+        if "__subclasses__" in common.seen.names():
+            common = _Common(with_subclasses=True)
+            made = _members(call, items, shares, common)
+        if views := _views.shared_memory(each for key, each in common.arrays.items() if key not in common.of_pandas):
+            common = _Common(common.with_subclasses, views)
+            made = _members(call, items, shares, common)
+        classes += common.classes
+        return made
+
+
+def _members(call: _task.Call, items: Sequence[object], shares: int, common: "_Common") -> dict[str, bytes]:
+    made = {}
+    if items:
+        common.of_call = _sent_once(call, items, common.with_subclasses)
+        made["items"] = _task.ItemTable.pack([_pickled(item, common) for item in items], shares)
+    whole = _Pickler(common)
+    whole.dump((call, common.objects, common.variables, decimal.getcontext()))
+    whole.dump_reached()
+    whole.dump((list(common.classes), *_watched(whole.generators, items)))
+    hints = common.seen.hints(["pyarrow"] * (not items))
+    return made | {"call": whole.file.getvalue(), "hints": pickle.dumps(hints)}
 
 
 def _pickled(item: object, common: "_Common") -> bytes:
@@ -51,10 +62,11 @@ def _pickled(item: object, common: "_Common") -> bytes:
     return pickler.file.getvalue()
 
 
-def _sent_once(call: _task.Call, items: Sequence[object]) -> dict[int, object]:
+def _sent_once(call: _task.Call, items: Sequence[object], with_subclasses: bool) -> dict[int, object]:
     """By their ids: the objects of the call, those that several items hold, and all that these refer to."""
-    trial = _Pickler(_Common([]))
+    trial = _Pickler(_Common(with_subclasses))
     trial.dump(call)
+    trial.dump_reached()
     of_call = len(trial.generators)
     seen: dict[int, object] = {}
     several: dict[int, object] = {}
@@ -82,7 +94,7 @@ def _held_by(items: Sequence[object]) -> list[object]:
     """Generators and seeds, once for each item that holds them."""
     held: list[object] = []
     for item in items:
-        pickler = _Pickler(_Common([]))
+        pickler = _Pickler(_Common())
         pickler.dump(item)
         held += pickler.generators
     return held
@@ -95,21 +107,68 @@ class _Namespace:
         self.variables = variables
 
     def __reduce__(self) -> tuple[Any, ...]:
-        names = self.variables.keys() & {"__name__", "__package__", "__path__", "__file__"}
-        return _task.new_module, ({name: self.variables[name] for name in sorted(names)},)
+        known = self.all()
+        names = known.keys() & {"__name__", "__package__", "__path__", "__file__"}
+        return _rebuilding.new_module, ({name: known[name] for name in sorted(names)},)
+
+    def all(self) -> dict[str, object]:
+        """But for what only this PC's importer can use."""
+        return {name: list(value) if name == "__path__" else value for name, value in self.variables.items()
+                if name not in ("__builtins__", "__loader__", "__spec__")}
+
+
+class _Cell:
+    """Becomes an empty cell, for all the functions that share a variable. cloudpickle fills it."""
+
+    def __init__(self, cell: object) -> None:
+        self.cell = cell
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _rebuilding.new_cell, ()
+
+
+class _Step:
+    """A call that loading makes."""
+
+    def __init__(self, function: Callable[..., object], *arguments: object) -> None:
+        self._call = function, arguments
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self._call
+
+
+class _AllVariables:
+    """Sets them as it is loaded."""
+
+    def __init__(self, namespace: _Namespace) -> None:
+        self._namespace = namespace
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        travelling = {name: _or_left_behind(name, value) for name, value in self._namespace.all().items()}
+        return _rebuilding.set_variables, (self._namespace, travelling)
 
 
 class _Common:
     """What items refer to by number. It is pickled with the call."""
 
-    def __init__(self, classes: list[type]) -> None:
-        self.classes = classes
+    def __init__(self, with_subclasses: bool = False, views: dict[int, _views.Memory] | None = None) -> None:
+        self.with_subclasses = with_subclasses
+        self.views = views or {}
+        self.arrays: dict[int, object] = {}
+        # pandas copies these before it writes to them, as long as it knows that they are shared.
+        self.of_pandas: dict[int, object] = {}
+        self.classes: dict[type, list[type]] = {}
         self.of_call: dict[int, object] = {}
         self.objects: list[object] = []
         self.seen = Sightings()
         self.variables: dict[_Namespace, dict[str, object]] = {}
+        # For what the code reaches only as it runs, and not yet pickled.
+        self.steps: list[object] = []
+        self._imported: dict[str, types.ModuleType | _rebuilding.Source] = {}
+        self._searched: set[_Namespace] = set()
         self._numbers: dict[int, int] = {}
         self._namespaces: dict[int, _Namespace] = {}
+        self._cells: dict[int, _Cell] = {}
 
     def number(self, value: object) -> int:
         if id(value) not in self._numbers:
@@ -120,42 +179,83 @@ class _Common:
     def namespace(self, variables: dict[str, Any]) -> _Namespace:
         return self._namespaces.setdefault(id(variables), _Namespace(variables))
 
+    def cell(self, cell: object) -> _Cell:
+        return self._cells.setdefault(id(cell), _Cell(cell))
+
+    def note_code(self, code: types.CodeType, variables: dict[str, Any]) -> None:
+        """It may import own modules, or look among its module's variables without naming them."""
+        if code in self.seen.codes:
+            return
+        self.seen.codes.add(code)
+        known = len(self._imported)
+        _own_modules.imported_by(code, variables.get("__package__"), self._imported)
+        self.steps += [_Step(_rebuilding.make_importable, *each) for each in list(self._imported.items())[known:]]
+        names = {name for each in codes_in(code) for name in each.co_names}
+        finds_module = {"modules", "__name__"} <= names
+        namespace, name = self.namespace(variables), variables.get("__name__", "")
+        if finds_module and is_own(name):
+            self.steps.append(_Step(_rebuilding.make_importable, name, namespace))
+        if (finds_module or "globals" in names) and is_own(name) and namespace not in self._searched:
+            self._searched.add(namespace)
+            self.steps.append(_AllVariables(namespace))
+
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    """Gives a module and its functions the same globals. Notes the user's own classes, and random generators."""
+    """Keeps together what cloudpickle would part. Notes the user's own classes, and random generators."""
 
     def __init__(self, common: _Common) -> None:
         self.file = io.BytesIO()
         super().__init__(self.file)
         self.common = common
         self.generators: list[object] = []
-        self.has_polars = False
+
+    def dump_reached(self) -> None:
+        """Lists of steps, of which the last is empty."""
+        while steps := self.common.steps:
+            self.common.steps = []
+            self.dump(steps)
+        self.dump([])
 
     def reducer_override(self, value: Any) -> Any:
-        self.has_polars |= type(value).__module__.startswith("polars.")
-        self.common.seen.note(value, _is_own)
-        if _is_own_class(value) and value not in self.common.classes:
-            self.common.classes.append(value)
+        common = self.common
+        common.seen.note(value)
         for module in _task.RANDOM_MODULES:
             # As after `from random import gauss`. A copy would give every task the same draws.
             if module in sys.modules and value is _task.global_generator(module):
                 return _task.global_generator, (module,)
         if _is_generator(value) or _is_seed(value):
             self.generators.append(value)
+        elif is_own_class(value):
+            made = common.classes.setdefault(value, [])
+            if _own_classes.can_reduce(value):
+                return _own_classes.reduce(value, made, common.with_subclasses)
+        elif _own_classes.is_member(value):
+            return _own_classes.reduce_member(value)
         elif _is_own_module(value):
+            namespace = common.namespace(vars(value))
             # The script has the connection, so only what its functions name is sent.
-            state = {} if value.__name__ == "__main__" else vars(value).copy()
-            state.pop("__builtins__", None)
-            return _task.same, (self.common.namespace(vars(value)),), state, None, None, _task.set_variables
+            state = {} if value.__name__ == "__main__" else namespace.all()
+            return _rebuilding.same, (namespace,), state, None, None, _rebuilding.set_variables
         elif _is_own_cached_function(value):
-            return _task.cached, (value.__wrapped__, value.cache_parameters())
+            return _rebuilding.cached, (value.__wrapped__, value.cache_parameters())
         elif _is_own_dispatcher(value):
-            return functools.singledispatch, (value.__wrapped__,), dict(value.registry), None, None, _task.register
+            registry = dict(value.registry)
+            return functools.singledispatch, (value.__wrapped__,), registry, None, None, _rebuilding.register
+        elif _views.is_array(value):
+            common.arrays[id(value)] = value
+            if id(value) in common.views:
+                return common.views[id(value)].reduce_view(value)
+        elif type(value).__module__.startswith("pandas.") and not callable(value):
+            parts = value.__reduce_ex__(self.proto)
+            common.of_pandas.update((id(array), array) for array in _views.arrays_in(parts))
+            return parts
         reduced = super().reducer_override(value)
         if isinstance(value, types.FunctionType) and reduced is not NotImplemented:
-            make, (code, _, *arguments), *state = reduced
-            self.common.seen.codes.add(code)
-            return _task.function_in, (self.common.namespace(value.__globals__), make, code, *arguments), *state
+            make, (code, _, name, defaults, _), *state = reduced
+            common.note_code(code, value.__globals__)
+            cells = tuple(map(common.cell, value.__closure__ or ())) or None
+            namespace = common.namespace(value.__globals__)
+            return _rebuilding.function_in, (namespace, make, code, name, defaults, cells), *state
         return reduced
 
 
@@ -184,10 +284,11 @@ class _ItemPickler(_Pickler):
     def persistent_id(self, value: object) -> int | None:
         if _is_small(value):
             return None
-        is_definition = _is_own_class(value) or _is_own_module(value) or _is_own_cached_function(value)
-        is_definition = is_definition or _is_own_dispatcher(value)
-        is_calls = id(value) in self.common.of_call
-        return self.common.number(value) if is_definition or is_calls or isinstance(value, _Namespace) else None
+        is_definition = (is_own_class(value) or _own_classes.is_member(value) or _is_own_module(value)
+                         or _is_own_cached_function(value) or _is_own_dispatcher(value)
+                         or isinstance(value, (_Namespace, _views.Memory)))
+        is_calls = id(value.cell if isinstance(value, _Cell) else value) in self.common.of_call
+        return self.common.number(value) if is_definition or is_calls else None
 
     def reducer_override(self, value: Any) -> Any:
         reduced = super().reducer_override(value)
@@ -205,12 +306,13 @@ def _is_small(value: Any) -> bool:
             type(value) is not tuple or all(map(_is_small, value))))
 
 
-def own_class(_: int, module: str, name: str, fields: tuple[str, ...] | None) -> type:
-    """For stored results: the class of that name, if it is the user's own and this process has it."""
-    found: object = sys.modules.get(module)
-    for part in name.split("."):
-        found = getattr(found, "__dict__", {}).get(part)
-    return found if isinstance(found, type) and _is_own_class(found) else _results.stand_in(module, name, fields)
+def _or_left_behind(name: str, value: object) -> object:
+    try:
+        if not isinstance(value, (type, types.FunctionType, types.ModuleType)):
+            _Pickler(_Common()).dump(value)
+        return value
+    except (TypeError, pickle.PicklingError):
+        return _rebuilding.LeftBehind(name, dir(value))
 
 
 def _is_generator(value: object) -> bool:
@@ -223,45 +325,13 @@ def _is_seed(value: object) -> bool:
     return isinstance(value, (numpy.SeedSequence, numpy.BitGenerator) if numpy else ())
 
 
-def _is_own_class(value: object) -> bool:
-    return isinstance(value, type) and _is_own(value.__module__)
-
-
 def _is_own_module(value: object) -> bool:
-    return isinstance(value, types.ModuleType) and _is_own(value.__name__)
+    return isinstance(value, types.ModuleType) and is_own(value.__name__)
 
 
 def _is_own_cached_function(value: object) -> bool:
-    return isinstance(value, _CACHED_FUNCTION) and _is_own(value.__module__)
+    return isinstance(value, _CACHED_FUNCTION) and is_own(value.__module__)
 
 
 def _is_own_dispatcher(value: object) -> bool:
-    return isinstance(value, types.FunctionType) and value.__code__ is _DISPATCHING_CODE and _is_own(value.__module__)
-
-
-@contextmanager
-def _own_modules_by_value() -> Iterator[None]:
-    with _registry_lock:
-        registered = cloudpickle.list_registry_pickle_by_value() | {"__main__"}
-        own = [module for name, module in list(sys.modules.items())
-               if "." not in name and name not in registered and _is_own(name) and module.__name__ == name]
-        for module in own:
-            cloudpickle.register_pickle_by_value(module)
-        try:
-            yield
-        finally:
-            for module in own:
-                cloudpickle.unregister_pickle_by_value(module)
-
-
-@functools.cache
-def _is_own(module: str) -> bool:
-    """Whether it is the script or notebook, or a source file that nothing installed."""
-    package = module.partition(".")[0]
-    if package == "__main__":
-        return True
-    file = Path(getattr(sys.modules.get(package), "__file__", None) or "")
-    if package in sys.stdlib_module_names or package == __package__ or file.suffix != ".py":
-        return False
-    folder = file.parent.parent if file.name == "__init__.py" else file.parent
-    return not folder.name.endswith("-packages") and not any(folder.glob("*.dist-info"))
+    return isinstance(value, types.FunctionType) and value.__code__ is _DISPATCHING_CODE and is_own(value.__module__)

@@ -5,24 +5,20 @@ A fork must still give what a new process would. journal/simulations.md has what
 
 import gc
 import importlib
-import importlib.machinery
 import importlib.util
+import inspect
 import os
 import pickle
 import random
 import sys
 import types
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 
-# These keep nothing from call to call that changes an answer, but for their settings.
-COMPUTING_PACKAGES = frozenset("""
-    numpy scipy pandas statsmodels sklearn numba pyarrow patsy dateutil
-    abc array bisect builtins calendar cmath collections copy copyreg dataclasses datetime decimal enum fractions
-    functools hashlib heapq itertools json math numbers operator random re reprlib statistics string struct time
-    types typing _abc _bisect _collections _datetime _functools _hashlib _heapq _json _operator _random _struct
-    _thread cloudpickle deskfarm""".split())
+# Importing these leaves nothing that forks would share or lack, such as an open file, a thread or a native generator.
+_LISTED = sys.stdlib_module_names | frozenset(
+    "numpy scipy pandas statsmodels sklearn numba pyarrow patsy dateutil cloudpickle deskfarm".split())
 
 _TWISTER_BYTES = 624 * 4
 
@@ -30,35 +26,25 @@ _TWISTER_BYTES = 624 * 4
 class Hints(NamedTuple):
     """What the client has seen in the function's code and values."""
 
-    # Loading it starts threads that a fork would wait for in vain.
-    loads_late: bool
-    # Loading it imports a package that isn't known to have no generator in native code.
-    has_strangers: bool
+    # The listed modules that loading it imports.
+    modules: list[str]
+    # Loading it imports no others, and runs none of the user's code.
+    loads_ahead: bool
     # It may change what an import finds, or does.
     steers_imports: bool
-    # The modules that it imports in its own body, with the names that it takes from them.
-    imports: list[tuple[str, tuple[str, ...]]]
-    assigned_globals: frozenset[str]
-    # It can change nothing but its own objects, the global random generators, and what a PackageWatch sees.
-    only_computes: bool
-    # The installed modules, and the classes in them, that it refers to; and all the names in its code.
-    roots: frozenset[tuple[str, str]]
-    names: frozenset[str]
+    # The variables that it may assign.
+    assigned: frozenset[str]
 
 
 class _Lesson(NamedTuple):
-    origins_by_module: dict[str, str | None]
+    origins_by_module: dict[str, str]
     # A compiled function's place in the preloader's list, and the pickled types of its arguments.
     signatures: list[tuple[int, bytes]]
-    # It has loaded a stranger's native code, whose generators can't be found or reseeded.
-    native: bool
 
 
 class Preloader:
     def __init__(self, hints: Hints) -> None:
         self._hints = hints
-        self.may_load = not (hints.loads_late or hints.has_strangers)
-        self._extensions = _strange_extensions()
         self._tried: set[str] = set()
         self._entropy: set[int] = set()
         # The generators that the system has seeded, and so would seed otherwise in a new process.
@@ -105,14 +91,12 @@ class Preloader:
         self._unseeded = {key: each for key, each in self._unseeded.items() if key not in ids}
         self._unseeded_numpy = [each for each in self._unseeded_numpy if id(each) not in ids]
 
-    def import_named(self) -> None:
-        """Or the first fork would import them too."""
-        if self._hints.imports and not self._hints.steers_imports:
-            with self.importing():
-                for module, names in self._hints.imports:
-                    if is_known(module):
-                        with suppress(BaseException):
-                            __import__(module, fromlist=names)
+    def import_ahead(self, modules: Iterable[str]) -> None:
+        with self.importing():
+            for name in modules:
+                # The fork that needs it will fail too, and say why.
+                with suppress(BaseException):
+                    importlib.import_module(name)
 
     def reseed(self) -> None:
         """In a fork, where Python has already reseeded its global generator."""
@@ -133,41 +117,25 @@ class Preloader:
             else:
                 each.state = type(each)().state
 
-    def reseed_for_next_item(self) -> None:
-        """In a fork whose last item only computed."""
-        random.seed()
-        if numpy := sys.modules.get("numpy.random"):
-            numpy.seed()
-        if numba := sys.modules.get("numba._helperlib"):
-            for state in [numba.rnd_get_py_state_ptr(), numba.rnd_get_np_state_ptr()]:
-                numba.rnd_seed(state, os.urandom(_TWISTER_BYTES))
-        self.reseed()
-
     def lesson(self) -> _Lesson | None:
-        """In a fork: what it has had to do for itself."""
+        """In a fork: what it has had to do for itself, and the interpreter may do for the next."""
         origins = {}
-        has_imported = len(sys.modules) != self._modules
-        if has_imported and not self._hints.steers_imports:
-            origins = {name: spec.origin for name, module in list(sys.modules.items())
-                       if name not in self._tried and (spec := _spec(module)) and spec.name == name}
+        if len(sys.modules) != self._modules and not self._hints.steers_imports:
+            origins = {name: spec.origin for name, module in list(sys.modules.items()) if name not in self._tried
+                       and is_listed(name) and (spec := _spec(module)) and spec.name == name and spec.origin}
         signatures = []
         for place, (function, known) in enumerate(zip(self._compiled, self._signatures)):
-            for arguments in list(function.overloads)[known:]:
+            for arguments in [] if has_numba_threads() else list(function.overloads)[known:]:
                 with suppress(Exception):
                     signatures.append((place, pickle.dumps(arguments)))
-        native = has_imported and not _strange_extensions() <= self._extensions
-        return _Lesson(origins, signatures, native) if origins or signatures or not self.may_load else None
+        return _Lesson(origins, signatures) if origins or signatures else None
 
     def learn(self, lesson: _Lesson) -> None:
         origins = lesson.origins_by_module
         self._tried.update(origins)
-        self.may_load |= not (self._hints.loads_late or lesson.native)
         elsewhere = {name for name, origin in origins.items() if "." not in name and not _is_found_at(name, origin)}
+        self.import_ahead(name for name in origins if name.partition(".")[0] not in elsewhere)
         with self.importing():
-            for name in origins:
-                if name.partition(".")[0] not in elsewhere and (is_known(name) or not lesson.native):
-                    with suppress(BaseException):
-                        importlib.import_module(name)
             for place, arguments in lesson.signatures:
                 with suppress(Exception):
                     self._compiled[place].compile(pickle.loads(arguments))
@@ -188,7 +156,6 @@ class Preloader:
         self._signatures = [len(function.overloads) for function in self._compiled]
         self._tried.update(sys.modules)
         self._modules = len(sys.modules)
-        self._extensions = _strange_extensions()
         gc.freeze()
 
     def _has_systems_seed(self, seed_or_bits: Any) -> bool:
@@ -202,19 +169,19 @@ class Preloader:
         scopes = [compiled.py_func.__globals__]
         scopes += [vars(each) for each in map(scopes[0].get, names) if _is_shipped_module(each)]
         read = [(name, scope[name]) for scope in scopes for name in names & scope.keys()]
-        return any(name in self._hints.assigned_globals
+        read += zip(compiled.py_func.__code__.co_freevars, inspect.getclosurevars(compiled.py_func).nonlocals.values())
+        return any(name in self._hints.assigned
                    or (type(value) is type(compiled) and id(value) not in seen and self._reads_assigned(value, seen))
                    for name, value in read)
 
 
-def is_known(module: str) -> bool:
-    package = module.partition(".")[0]
-    return package in COMPUTING_PACKAGES or package in sys.stdlib_module_names
+def is_listed(module: str) -> bool:
+    return module.partition(".")[0] in _LISTED
 
 
-def _strange_extensions() -> set[str]:
-    return {name for name, module in list(sys.modules.items()) if (spec := _spec(module))
-            and isinstance(spec.loader, importlib.machinery.ExtensionFileLoader) and not is_known(spec.name)}
+def has_numba_threads() -> bool:
+    """Compiling a parallel function starts them, and they kill a fork that uses them."""
+    return bool(getattr(sys.modules.get("numba.np.ufunc.parallel"), "_is_initialized", False))
 
 
 def codes_in(code: types.CodeType) -> Iterator[types.CodeType]:
@@ -237,6 +204,6 @@ def _is_shipped_module(value: object) -> bool:
     return isinstance(value, types.ModuleType) and _spec(value) is None
 
 
-def _is_found_at(name: str, origin: str | None) -> bool:
+def _is_found_at(name: str, origin: str) -> bool:
     spec = importlib.util.find_spec(name)
     return spec is not None and spec.origin == origin

@@ -9,7 +9,7 @@ import pyarrow as pa  # type: ignore[import]
 
 from . import _frames, _functions, _stored_rows, _task
 from ._errors import OperationalError, ProgrammingError
-from ._runs import Run
+from ._runs import Run, require_maker
 
 if TYPE_CHECKING:
     from ._connection import Connection
@@ -107,7 +107,11 @@ class Query(Table):
             return int(response.getheader("Deskfarm-Job", ""))
 
     def _run(self, job: int, path: str) -> Run:
-        return Run(self._farm._words, job, path, self._farm._table)
+        def read(output: str) -> Query:
+            require_maker(self._farm._words, "/" + os.fspath(output).removeprefix("/"), job)
+            return self._farm._table(output)
+
+        return Run(self._farm._words, job, path, read)
 
 
 class _Mapped(Table):

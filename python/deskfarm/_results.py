@@ -7,16 +7,16 @@ arrays and frames go in formats that have no code, and the user's own classes by
 import base64
 import collections
 import dataclasses
-import functools
 import io
 import pickle
 import sys
 import types
 import zoneinfo
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from typing import Any
 
-from . import _pandas_results
+from . import _own_objects, _pandas_results
+from ._own_objects import Shape
 
 _ALLOWED = {
     "builtins": "bool int float complex str bytes bytearray list tuple dict set frozenset range slice",
@@ -27,7 +27,8 @@ _ALLOWED = {
     "fractions": "Fraction",
     "types": "SimpleNamespace",
     "uuid": "UUID",
-    __name__: "Failure _own_class _array _scalar _table _polars_frame _zone _matrix _records",
+    __name__: "Failure _own_class _array _scalar _table _polars_frame _zone _matrix _records _own_array",
+    _own_objects.__name__: _own_objects.BUILDERS,
     _pandas_results.__name__: _pandas_results.BUILDERS,
 }
 
@@ -36,8 +37,8 @@ _ALLOWED = {
 COLUMNS = ["BIGINT,0,0,item", "BIGINT,0,0,items", "INTEGER,0,0,pieces_left", "VARCHAR,0,0,result"]
 _PIECE_BYTES = 48_000
 
-# Gives one of the user's own classes by its number, its module, its name, and the fields of a named tuple.
-FindClass = Callable[[int, str, str, tuple[str, ...] | None], type]
+# Gives one of the user's own classes by its number and its shape. One from a module's source has no number.
+FindClass = Callable[[int | None, Shape], type]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -66,37 +67,54 @@ def from_rows(rows: Iterable[tuple[int, int, str]]) -> Iterator[bytes]:
         yield b"".join(piece for _, piece in sorted(begun.pop(item).items(), reverse=True))
 
 
-@functools.cache
-def stand_in(module: str, name: str, fields: tuple[str, ...] | None) -> type:
-    """For a class that the reader of stored results doesn't have."""
-    short = name.rpartition(".")[2]
-    return type(short, (types.SimpleNamespace,), {}) if fields is None else collections.namedtuple(short, fields)
-
-
-def dump(value: object, classes: Sequence[type]) -> bytes:
+def dump(value: object, classes: Sequence[type], sources: Container[str] = ()) -> bytes:
+    """The classes of the modules in `sources` are the user's own too."""
     file = io.BytesIO()
-    _Pickler(file, classes).dump(value)
+    _Pickler(file, _OwnClasses(classes, sources)).dump(value)
     return file.getvalue()
 
 
-def load(content: bytes, classes: Sequence[type] | FindClass) -> Any:
-    if callable(classes):
-        return _Unpickler(io.BytesIO(content), classes).load()
-    listed = classes
-    return _Unpickler(io.BytesIO(content), lambda number, *_: listed[number]).load()
+def load(content: bytes, find: FindClass) -> Any:
+    return _Unpickler(io.BytesIO(content), find).load()
+
+
+def try_loading(content: bytes, classes: Sequence[type]) -> None:
+    """As this process's reader would, and as one that lacks the classes."""
+    shapes = []
+
+    def find(number: int | None, shape: Shape) -> type:
+        shapes.append(shape)
+        return _own_objects.stand_in(shape) if number is None else classes[number]
+
+    try:
+        load(content, find)
+        if shapes:
+            load(content, lambda _, shape: _own_objects.stand_in(shape))
+    except Exception as error:
+        raise pickle.PickleError("The result would be stored, but could not be read again.") from error
+
+
+class _OwnClasses:
+    def __init__(self, classes: Sequence[type], sources: Container[str]) -> None:
+        self.numbers = {id(kind): number for number, kind in enumerate(classes)}
+        self._sources = sources
+
+    def __contains__(self, kind: object) -> bool:
+        return id(kind) in self.numbers or (isinstance(kind, type) and kind.__module__ in self._sources)
 
 
 class _Pickler(pickle.Pickler):
-    def __init__(self, file: io.BytesIO, classes: Sequence[type]) -> None:
+    def __init__(self, file: io.BytesIO, own: _OwnClasses) -> None:
         super().__init__(file, protocol=5)
-        self._classes = classes
+        self._own = own
 
     def reducer_override(self, value: Any) -> Any:
-        if isinstance(value, type) and value in self._classes:
-            fields = getattr(value, "_fields", None) if issubclass(value, tuple) else None
-            return _own_class, (self._classes.index(value), value.__module__, value.__qualname__, fields)
+        if value in self._own:
+            return _own_class, (self._own.numbers.get(id(value)), *Shape.of(value))
         if isinstance(value, (type, types.FunctionType, types.BuiltinFunctionType)):
             _check(value.__module__, value.__qualname__)
+        elif type(value) in self._own and _is(value, "numpy", "ndarray") and not _is(value, "numpy.ma", "MaskedArray"):
+            return _own_array, (type(value), sys.modules["numpy"].asarray(value), getattr(value, "__dict__", {}))
         elif _is(value, "numpy", "matrix"):
             return _matrix, (value.A,)
         elif _is(value, "numpy", "recarray"):
@@ -113,15 +131,17 @@ class _Pickler(pickle.Pickler):
             return _polars_frame, (value.to_arrow(),)
         elif isinstance(value, zoneinfo.ZoneInfo):
             return _zone, (value.key,)
-        elif "pandas" in sys.modules:
-            return _pandas_results.reduce(value)
+        elif "pandas" in sys.modules and (reduced := _pandas_results.reduce(value)) is not NotImplemented:
+            return reduced
+        elif type(value) in self._own:
+            return _own_objects.reduce(value)
         return NotImplemented
 
 
 class _Unpickler(pickle.Unpickler):
-    def __init__(self, file: io.BytesIO, own_class: FindClass) -> None:
+    def __init__(self, file: io.BytesIO, find: FindClass) -> None:
         super().__init__(file)
-        self._own_class = own_class
+        self._own_class = lambda number, *shape: find(number, Shape(*shape))
 
     def find_class(self, module: str, name: str) -> Any:
         _check(module, name)
@@ -153,6 +173,12 @@ def _array_bytes(array: Any) -> bytes:
 def _array(content: bytes) -> Any:
     import numpy  # type: ignore[import]
     return numpy.lib.format.read_array(io.BytesIO(content), allow_pickle=False)
+
+
+def _own_array(kind: type, array: Any, attributes: dict[str, object]) -> Any:
+    made = array.view(_pandas_results.subclass(kind, type(array)))
+    getattr(made, "__dict__", {}).update(attributes)
+    return made
 
 
 def _scalar(array: Any) -> Any:

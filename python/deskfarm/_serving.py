@@ -1,33 +1,29 @@
-"""An interpreter's part in a job. It loads the function once, and runs it only in forks."""
+"""An interpreter's part in a job. It runs the function only in forks, and each item in a new one."""
 
 import functools
 import mmap
 import os
 import pickle
-import shutil
+import stat
 import sys
-import time
 import traceback
 import zipfile
 from collections.abc import Callable
 from typing import Any
 
 from ._preloading import Preloader
+from ._rebuilding import hide_main
 from ._task import ItemTable, Task, trace
-from ._watching import PackageWatch
 
 BATCH, MESSAGE, STATUS, NEXT, ENDED, RAISED = b"B", b"M", b"S", b"N", b"E", b"R"
 
 _NOTE_BYTES = 1 << 20
 
-# About what a fork costs after heavy imports, and the most that is loaded in that time.
-_FORK_SECONDS = 0.015
-_MOST_RELOADED_BYTES = 20_000_000
-
 
 def serve(shipment: zipfile.ZipFile, worker: Any) -> None:
     """`worker` is interpreter.py, which has the pipes."""
     del sys.argv[1:]
+    hide_main()
     server = _Server(shipment, worker)
     while server.serve_task():
         worker.send(ENDED)
@@ -43,32 +39,35 @@ class _Server:
         self._hints = pickle.loads(shipment.read("hints"))
         self._preloader = Preloader(self._hints)
         self._task: Task | None = None
-        # Whether a fork runs a whole task's items, each with a new copy of the function.
-        self._reloads = not hasattr(os, "fork")
+        self._is_prepared = False
+        self._loads_ahead = self._hints.loads_ahead and hasattr(os, "fork")
         # A fork leaves its last word here. A pipe might be held open by a program that it has started.
         self._note = mmap.mmap(-1, _NOTE_BYTES)
 
     def serve_task(self) -> bool:
         """Up to the order to end it. False if the interpreter is of no more use."""
-        if self._preloader.may_load and not (self._task or self._attempt(self._preload)):
+        if not (self._is_prepared or self._attempt(self._prepare)):
             return False
         if self._items is None:
             return bool(self._in_new_process(functools.partial(self._attempt, self._run_batches)))
         self._worker.send(NEXT)
         numbers = self._next_share()
         while numbers:
-            numbers = self._in_new_process(functools.partial(self._run_items, numbers))
+            numbers = self._in_new_process(functools.partial(self._run_first, numbers))
         return True
 
-    def _preload(self) -> None:
-        with self._preloader.importing():
+    def _prepare(self) -> None:
+        self._preloader.import_ahead(self._hints.modules)
+        if self._loads_ahead:
+            with self._preloader.importing():
+                self._task = Task(self._call)
+            self._preloader.leave_as_they_are(self._task.shipped_randomness())
+        self._is_prepared = True
+
+    def _loaded(self) -> Task:
+        if not (self._loads_ahead and self._task):
             self._task = Task(self._call)
-        self._preloader.leave_as_they_are(self._task.shipped_randomness())
-        self._preloader.import_named()
-        if self._items and self._hints.only_computes and len(self._call) <= _MOST_RELOADED_BYTES:
-            began = time.process_time()
-            Task(self._call)
-            self._reloads |= time.process_time() - began < _FORK_SECONDS
+        return self._task
 
     def _next_share(self) -> range:
         """Empty at the task's end."""
@@ -76,35 +75,26 @@ class _Server:
         kind, share = self._worker.receive()
         return self._items.numbers(int(share)) if kind == BATCH else range(0)
 
-    def _run_items(self, numbers: range) -> range:
-        """As many as one process may. Gives those that are next."""
-        watch = PackageWatch(self._hints.roots, self._hints.names) if self._reloads and hasattr(os, "fork") else None
-        while True:
-            self._worker.send(STATUS, b"item %d" % numbers[0])
-            succeeded = self._attempt(functools.partial(self._run_item, numbers[0]))
-            if succeeded and len(numbers) == 1:
-                self._worker.send(NEXT)
-            numbers = numbers[1:] if succeeded and len(numbers) > 1 else self._next_share()
-            if not (numbers and succeeded and self._reloads) or (watch and watch.has_changed()):
-                return numbers
-            # pandas and statsmodels draw with it, and it keeps the figures.
-            if "matplotlib.pyplot" in sys.modules:
-                return numbers
-            self._empty_folder()
-            self._preloader.reseed_for_next_item()
+    def _run_first(self, numbers: range) -> range:
+        """Gives the items that are next."""
+        self._worker.send(STATUS, b"item %d" % numbers[0])
+        if not self._attempt(functools.partial(self._run_item, numbers[0])):
+            return self._next_share()
+        if len(numbers) > 1:
+            return numbers[1:]
+        self._worker.send(NEXT)
+        return self._next_share()
 
     def _run_item(self, number: int) -> None:
         assert self._items
-        if self._reloads or not self._task:
-            self._task = Task(self._call)
-        for message in self._task.run_item(number, self._items.pickled(number)):
+        for message in self._loaded().run_item(number, self._items.pickled(number)):
             self._worker.send(MESSAGE, message)
 
     def _run_batches(self) -> None:
-        self._task = self._task or Task(self._call)
+        task = self._loaded()
         self._worker.send(NEXT)
         while (order := self._worker.receive())[0] == BATCH:
-            for message in self._task.run_batches(order[1]):
+            for message in task.run_batches(order[1]):
                 self._worker.send(MESSAGE, message)
             self._worker.send(NEXT)
 
@@ -128,6 +118,7 @@ class _Server:
     def _in_new_process(self, work: Callable[[], Any]) -> Any:
         """Gives what it returns. If the fork ends in any other way, so does this process."""
         if not hasattr(os, "fork"):
+            _empty(self._folder)
             self._enter_folder()
             return work()
         self._note[0] = 0
@@ -144,7 +135,7 @@ class _Server:
         returned, lesson = pickle.loads(self._note)
         if lesson:
             self._preloader.learn(lesson)
-        self._empty_folder()
+        _empty(self._folder)
         return returned
 
     def _run_fork(self, work: Callable[[], Any]) -> None:
@@ -164,9 +155,17 @@ class _Server:
         if tempfile := sys.modules.get("tempfile"):
             setattr(tempfile, "tempdir", None)
 
-    def _empty_folder(self) -> None:
-        for entry in list(os.scandir(self._folder)):
-            if entry.is_dir(follow_symlinks=False):
-                shutil.rmtree(entry.path)
-            else:
-                os.remove(entry.path)
+
+def _empty(folder: str) -> None:
+    """Whatever modes an item has left. It may even have removed the folder."""
+    os.makedirs(folder, exist_ok=True)
+    if not os.access(folder, os.R_OK | os.W_OK | os.X_OK):
+        os.chmod(folder, stat.S_IRWXU)
+    for entry in list(os.scandir(folder)):
+        if entry.is_dir(follow_symlinks=False):
+            _empty(entry.path)
+            os.rmdir(entry.path)
+        else:
+            if os.name == "nt":
+                os.chmod(entry.path, stat.S_IWRITE)
+            os.remove(entry.path)

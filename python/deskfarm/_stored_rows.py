@@ -12,6 +12,11 @@ _KINDS = {
     "binary": "BLOB", "large_binary": "BLOB",
 }
 
+_MICROS_PER_DAY = 86_400_000_000
+# The years 1 to 9999, from 1970.
+_DAYS = range(-719_162, 2_932_897)
+_MICROS = range(_DAYS.start * _MICROS_PER_DAY, _DAYS.stop * _MICROS_PER_DAY)
+
 
 def column(field: Any) -> str:
     """As the gateway takes it."""
@@ -37,13 +42,14 @@ def _kind(arrow: Any) -> str | None:
 def _plain(pa: Any, values: Any) -> Any:
     """A cast that would drop nanoseconds fails."""
     match _kind(values.type):
+        case "DATE":
+            return _spelled(pa, values, _DAYS)
         case "TIME":
-            return values.cast(pa.time64("us"))
+            return _spelled(pa, values.cast(pa.time64("us")), range(_MICROS_PER_DAY))
         case "TIMESTAMP":
-            return values.cast(pa.timestamp("us"))
+            return _spelled(pa, values.cast(pa.timestamp("us")), _MICROS)
         case "TIMESTAMPTZ":
-            utc = values.cast(pa.timestamp("us", "UTC")).cast(pa.int64()).cast(pa.timestamp("us")).cast(pa.string())
-            return importlib.import_module("pyarrow.compute").binary_join_element_wise(utc, "+00", "")
+            return _spelled(pa, values.cast(pa.timestamp("us", "UTC")).view(pa.timestamp("us")), _MICROS, "+00")
         case "DECIMAL" if values.type.scale > 6:
             # Arrow would give small ones an exponent.
             return pa.array([None if each is None else f"{each:f}" for each in values.to_pylist()], pa.string())
@@ -53,3 +59,20 @@ def _plain(pa: Any, values: Any) -> Any:
         case "VARCHAR":
             return values.cast(pa.large_string())
     return values
+
+
+def _spelled(pa: Any, times: Any, usual: range, zone: str = "") -> Any:
+    """Outside the usual ones, Arrow would write a complaint in a value's place, or what reads as another value."""
+    compute = importlib.import_module("pyarrow.compute")
+    numbers = times.view(f"int{times.type.bit_width}")
+    texts = compute.binary_join_element_wise(times.cast(pa.string()), zone, "")
+    largest = 2 ** (times.type.bit_width - 1) - 1
+    special = {largest: "infinity", -largest: "-infinity"}
+    if pa.types.is_time(times.type):
+        special = {_MICROS_PER_DAY: "24:00:00"}
+    is_odd = compute.or_(compute.less(numbers, usual.start), compute.greater_equal(numbers, usual.stop))
+    for number in numbers.filter(is_odd).unique().to_pylist():
+        if number not in special:
+            raise ValueError(f"A stored table can't take a function's {times.type} outside the years 1 to 9999.")
+        texts = compute.if_else(compute.equal(numbers, number), special[number], texts)
+    return texts

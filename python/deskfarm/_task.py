@@ -2,20 +2,19 @@
 
 import decimal
 import errno
-import functools
 import importlib
 import io
 import pickle
 import sys
 import traceback
-import types
+import uuid
 from array import array
 from collections.abc import Callable, Iterator
 from itertools import accumulate
 from random import Random
 from typing import Any
 
-from . import _results, _stored_rows
+from . import _rebuilding, _results, _stored_rows, _tables
 
 CLOUDPICKLE = "cloudpickle.cloudpickle"
 # Whether the worker wants rows of CSV. The function then finds no arguments.
@@ -32,33 +31,6 @@ def shipped_name(module: str) -> str:
 
 def global_generator(module: str) -> Any:
     return importlib.import_module(module).random.__self__
-
-
-def new_module(variables: dict[str, object]) -> types.ModuleType:
-    module = types.ModuleType("")
-    set_variables(module, variables)
-    return module
-
-
-def set_variables(module: types.ModuleType, variables: dict[str, object]) -> None:
-    vars(module).update(variables)
-
-
-def same(value: object) -> object:
-    return value
-
-
-def function_in(module: types.ModuleType, make: Callable[..., object], code: object, *arguments: object) -> object:
-    return make(code, vars(module), *arguments)
-
-
-def cached(function: Callable[..., object], parameters: dict[str, Any]) -> object:
-    return functools.lru_cache(**parameters)(function)
-
-
-def register(dispatcher: Any, functions: dict[type, object]) -> None:
-    for kind, function in functions.items():
-        dispatcher.register(kind, function)
 
 
 def trace(error: BaseException) -> str:
@@ -118,7 +90,9 @@ class Task:
         self._call, self._common, variables_of_items, rounding = unpickler.load()
         decimal.setcontext(rounding)
         for holder, variables in variables_of_items.items():
-            set_variables(holder, variables)
+            vars(holder).update(variables)
+        while unpickler.load():
+            pass  # What the code reaches only as it runs.
         self._classes, self._generators, self._seeds = unpickler.load()
         self._seed_states = list(map(_state, self._seeds))
         self._states = list(map(_state, self._generators))
@@ -134,7 +108,9 @@ class Task:
             self._check_draws()
             # Only the client can tell whether another item has changed the same.
             seeds = [place for place, seed in enumerate(self._seeds) if _state(seed) != self._seed_states[place]]
-            message = _results.dump((number, result, seeds), self._classes)
+            message = _results.dump((number, result, seeds), self._classes, _rebuilding.SOURCES) + self._call.mark
+            if _STORED:
+                _results.try_loading(message, self._classes)
         except BaseException:
             self.failed_item = f"\nThat was item {number}: {item!r:.99}"
             raise
@@ -160,6 +136,8 @@ class ItemCall(Call):
         super().__init__(function)
         self.count = count
         self.keeps_errors = keeps_errors
+        # It follows each result, to tell it from another call's.
+        self.mark = uuid.uuid4().bytes
 
     def result(self, number: int, item: object) -> object:
         try:
@@ -182,69 +160,5 @@ class BatchCall(Call):
         for batch in pa.ipc.open_stream(stream):
             made = self.function(batch)
             if made is not None:
-                for each in self._conform(pa, made).to_batches():
+                for each in _tables.conform(made, self.schema).to_batches():
                     yield _stored_rows.as_csv(each) if _STORED else each.serialize().to_pybytes()
-
-    def _conform(self, pa: Any, made: Any) -> Any:
-        table = as_table(made)
-        if sorted(table.column_names) != sorted(self.schema.names):
-            raise ValueError(f"The function gave the columns {table.column_names}, not {self.schema.names}.")
-        table = table.select(self.schema.names)
-        fitted = table.cast(self.schema)
-        for field, column in zip(self.schema, table.columns):
-            if any(_changes(pa, chunk, field.type) for chunk in column.chunks):
-                raise ValueError(f"Column {field.name} has a value of {column.type} that {field.type} can't hold.")
-        return fitted
-
-
-def as_table(frame: Any, *, unnamed_labels: bool = False) -> Any:
-    """An index of pandas becomes columns if it has a name; or, on request, if it is more than the rows' numbers."""
-    pa, pandas = importlib.import_module("pyarrow"), sys.modules.get("pandas")
-    if not (pandas and isinstance(frame, pandas.DataFrame)):
-        return pa.table(frame)
-    index = frame.index
-    named = any(name is not None for name in index.names)
-    labels = unnamed_labels and index.inferred_type not in ("integer", "empty")
-    return pa.Table.from_pandas(frame, preserve_index=named or labels)
-
-
-def is_period(arrow_type: Any) -> bool:
-    return bool(getattr(arrow_type, "extension_name", "") == "pandas.period")
-
-
-def _changes(pa: Any, given: Any, wanted: Any) -> bool:
-    """Whether a cast that Arrow allows would do more than round a float."""
-    kinds = pa.types
-    if given.type == wanted or given.null_count == len(given):
-        return False
-    if kinds.is_dictionary(given.type):
-        return _changes(pa, given.dictionary_decode(), wanted)
-    if kinds.is_struct(given.type):
-        types_by_name = {field.name: field.type for field in wanted}
-        return any(field.name not in types_by_name or _changes(pa, part, types_by_name[field.name])
-                   for field, part in zip(given.type, given.flatten()))
-    if given.type.num_fields:
-        return _changes(pa, elements(given), wanted.field(0).type)
-    # These would become counts of some unit, or the digits of those.
-    if is_period(given.type) or (kinds.is_duration(given.type) and not kinds.is_temporal(wanted)):
-        return True
-    is_number = kinds.is_integer(given.type) or kinds.is_floating(given.type)
-    # Arrow would choose a unit and an epoch, or drop the date.
-    if ((is_number and kinds.is_temporal(wanted)) or (kinds.is_temporal(given.type) and kinds.is_integer(wanted))
-            or (kinds.is_timestamp(given.type) and kinds.is_time(wanted))):
-        return True
-    made = given.cast(wanted)
-    if kinds.is_floating(given.type) and kinds.is_floating(wanted):
-        is_infinite = importlib.import_module("pyarrow.compute").is_inf
-        return bool(is_infinite(made) != is_infinite(given))
-    if kinds.is_timestamp(given.type) and kinds.is_date(wanted):
-        return any(given.cast(pa.time64("ns")).cast(pa.int64()).unique().to_pylist())
-    if kinds.is_floating(given.type) and kinds.is_decimal(wanted) and wanted.scale == 0:
-        return bool(importlib.import_module("pyarrow.compute").floor(given) != given)
-    return bool(is_number and kinds.is_boolean(wanted) and made.cast(given.type) != given)
-
-
-def elements(lists: Any) -> Any:
-    """Those of an array of lists or maps."""
-    pa = sys.modules["pyarrow"]
-    return (lists.cast(pa.list_(lists.type.field(0))) if pa.types.is_map(lists.type) else lists).flatten()

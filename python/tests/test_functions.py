@@ -70,7 +70,7 @@ class Map(unittest.TestCase):
         frames += [pandas.DataFrame(numpy.eye(2, dtype=kind), columns=["a", 1]) for kind in ["bool", "uint8", "f4"]]
         frames += [frame[[7]].set_axis(pandas.Index(frame[kind])) for kind in frame]
         for sent in frames + [each.T for each in frames]:
-            back = deskfarm._results.load(deskfarm._results.dump(sent, []), [])
+            back = deskfarm._runs.read_message(deskfarm._results.dump(sent, []), [])
             pandas.testing.assert_frame_equal(back, sent, check_exact=True)
 
     def test_own_kinds_of_frames_and_series_keep_their_class_and_attributes(self) -> None:
@@ -99,7 +99,7 @@ class Map(unittest.TestCase):
         indexes = [pandas.date_range("2024-03-29", periods=3, freq=step, tz="Europe/London") for step in steps]
         for index in [*indexes, pandas.timedelta_range(0, periods=3), pandas.period_range("2024", periods=3, freq="M")]:
             sent = pandas.Series([Decimal("1.10"), None, 3], index, pandas.ArrowDtype(pa.decimal128(9, 2)))
-            back = deskfarm._results.load(deskfarm._results.dump(sent, []), [])
+            back = deskfarm._runs.read_message(deskfarm._results.dump(sent, []), [])
             self.assertEqual(list(back.index.shift(2)), list(index.shift(2)))
             pandas.testing.assert_series_equal(back, sent, check_exact=True)
 
@@ -130,7 +130,7 @@ class Map(unittest.TestCase):
 
     def test_a_result_holds_no_code(self) -> None:
         self.assertRaisesRegex(deskfarm.DatabaseError, "can't hold a builtins.print", farm.map, lambda _: print, [1])
-        self.assertRaises(pickle.PickleError, deskfarm._results.load, pickle.dumps(print), [])
+        self.assertRaises(pickle.PickleError, deskfarm._results.load, pickle.dumps(print), None)
 
     def test_tasks_share_interpreters_and_nothing_else(self) -> None:
         def visit(_: int) -> tuple[int, int, bool]:

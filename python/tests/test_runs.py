@@ -4,6 +4,8 @@ import dataclasses
 import enum
 import functools
 import json
+import math
+import multiprocessing
 import os
 import pickle
 import random
@@ -14,6 +16,7 @@ import unittest
 import venv
 import zipfile
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from datetime import date, datetime, time, timezone
 from decimal import Decimal
 from pathlib import Path
@@ -60,11 +63,6 @@ def install(name: str, **sources: str) -> str:
     return os.path.abspath(f"{name}/bin/python")
 
 
-def only_computes(function: Any, items: Any = (1,)) -> Any:
-    members = deskfarm._pickling.members(deskfarm._task.ItemCall(function, len(items), False), items, 1, [])
-    return pickle.loads(members["hints"]).only_computes
-
-
 class Stored(unittest.TestCase):
     def test_a_later_process_reads_the_list(self) -> None:
         made = [Year(1, 2.5), Pair(1, 2), bytes(range(256)) * 5000, None, "a,\"b\"\n"]
@@ -89,8 +87,8 @@ class Stored(unittest.TestCase):
 
     def test_stored_results_can_name_no_class_but_the_readers_own(self) -> None:
         forged = deskfarm._results.dump(subprocess.Popen, [subprocess.Popen])
-        self.assertIsNot(deskfarm._results.load(forged, deskfarm._pickling.own_class), subprocess.Popen)
-        self.assertRaises(pickle.PickleError, deskfarm._results.load, pickle.dumps(print), deskfarm._pickling.own_class)
+        self.assertIsNot(deskfarm._runs.read_message(forged, None), subprocess.Popen)
+        self.assertRaisesRegex(deskfarm.Error, "can't hold", deskfarm._runs.read_message, pickle.dumps(print), None)
 
     def test_a_retry_runs_only_what_has_not_finished(self) -> None:
         calls, mended = Path("calls").absolute(), Path("mended").absolute()
@@ -145,8 +143,48 @@ class Stored(unittest.TestCase):
         lists = farm.sql("SELECT 1").map_batches(lambda _: None, "x INT[]")
         self.assertRaisesRegex(deskfarm.ProgrammingError, "can't hold", lists.store, "/runs/lists")
 
-    def test_a_frame_is_stored_as_a_table(self) -> None:
+    def test_odd_times_are_stored_as_they_are_or_not_at_all(self) -> None:
+        for kind, values in [("DATE", "'infinity', '-infinity'"), ("TIMESTAMP", "'infinity', '-infinity'"),
+                             ("TIMESTAMPTZ", "'infinity', '9999-12-31'"), ("TIME", "'24:00:00', '00:00:00'")]:
+            with self.subTest(kind):
+                query = farm.sql(f"SELECT unnest([{values}, NULL])::{kind} AS x")
+                stored = query.map_batches(lambda batch: batch, f"x {kind}").store("/runs/odd", replace=True).results()
+                self.assertEqual(stored.to_arrow()["x"], query.to_arrow()["x"])
+        for value, kind in [("40000-01-01", "DATE"), ("infinity", "VARCHAR")]:
+            table = farm.sql(f"SELECT DATE '{value}' AS x").map_batches(lambda batch: batch, f"x {kind}")
+            self.assertRaisesRegex(deskfarm.DatabaseError, "can't", table.store, "/runs/too-odd")
+
+    def test_no_time_in_a_frame_is_cut_to_fit_the_first(self) -> None:
         import pandas  # type: ignore[import]
+        day, noon = date(2024, 1, 2), datetime(2024, 1, 2, 12)
+        zoned = noon.replace(tzinfo=timezone.utc)
+        mixtures: list[list[object]] = [
+            [day, noon], [noon, zoned], [zoned, noon], [[day], [noon]], [{"at": day}, {"at": noon}], [zoned.timetz()],
+            [noon, pandas.Timestamp(1)], [day, 20240102]]
+        for mixed in mixtures:
+            column = pandas.Series(mixed, dtype=object)
+            for frame in [{"x": mixed}, column.to_frame("x"), pandas.DataFrame({"n": 1}, column)]:
+                self.assertRaises(deskfarm.DataError, farm.put_frame, frame, "/runs/mixed")
+        farm.put_frame({"a": [numpy.datetime64(day)], "b": [pa.scalar(noon)], "c": [zoned], "d": [[day]]}, "/runs/pure")
+        farm.put_frame(pandas.DataFrame({"x": [day, datetime(2024, 1, 3), None]}), "/runs/mixed")
+        self.assertEqual(farm.sql("FROM '/runs/mixed'").to_arrow()["x"].to_pylist(), [day, date(2024, 1, 3), None])
+
+    def test_a_run_gives_only_its_own_results(self) -> None:
+        first = farm.map(abs, [-1], output="/runs/latest", detach=True)
+        self.assertEqual(first.results(), [1])
+        farm.map(abs, [-2], output="/runs/latest", replace=True)
+        self.assertRaisesRegex(deskfarm.Error, "no longer holds", first.results)
+        table = farm.sql("SELECT 1").store("/runs/latest", replace=True)
+        farm.sql("SELECT 2").store("/runs/latest", replace=True)
+        self.assertRaisesRegex(deskfarm.Error, "no longer holds", table.results)
+
+    def test_results_are_read_from_any_path(self) -> None:
+        for path in ["/runs/seed=5", "/runs/item=3/result=a/q4", "runs/relative"]:
+            with self.subTest(path):
+                self.assertEqual(farm.map(abs, [-1, -2], output=path), [1, 2])
+
+    def test_a_frame_is_stored_as_a_table(self) -> None:
+        import pandas
         frame = pandas.DataFrame({
             "code": ["007", ""], "n": pandas.array([None, 2**60 + 1]), "rate": [Decimal("0.10"), None],
             "line": pandas.Categorical(["motor", None]), "at": pandas.to_datetime(["2024-02-29 01:02", None])})
@@ -206,7 +244,7 @@ class AsInANewProcess(unittest.TestCase):
         exec("def visit(_): return numpy.seterr(over='raise')['over']", script)
         self.assertEqual(farm.map(script["visit"], range(20), tasks=1), ["warn"] * 20)
 
-    def test_nor_if_they_only_compute_and_so_share_a_process(self) -> None:
+    def test_nor_its_variables_caches_or_seeds(self) -> None:
         @dataclasses.dataclass
         class Book:
             claims: list[int]
@@ -225,7 +263,6 @@ class AsInANewProcess(unittest.TestCase):
             opened().append(number)
             return (SEEN, book, opened()), (random.gauss(0, 1), numpy.random.normal())
 
-        self.assertTrue(only_computes(compute))
         seen, draws = zip(*farm.map(compute, range(20), tasks=1))
         self.assertEqual(list(seen), [([n], Book([n]), [0, n]) for n in range(20)])
         self.assertEqual(set(draws[::5]), {(random.Random(1).gauss(0, 1), numpy.random.RandomState(1).normal())})
@@ -243,25 +280,36 @@ class AsInANewProcess(unittest.TestCase):
             return float(numpy.polynomial.Chebyshev.domain[0])
 
         for function, first in [(leap, 29), (widen, -2)]:
-            self.assertTrue(only_computes(function))
             self.assertEqual(farm.map(function, range(20), tasks=1), [first] * 20)
 
-    def test_a_function_that_could_leave_more_behind_gets_forks(self) -> None:
-        def patch(_: int) -> None:
-            numpy.pi = 3
+    def test_every_item_has_its_own_process(self) -> None:
+        self.assertEqual(len(set(farm.map(lambda _: os.getpid(), range(20), tasks=1))), 20)
 
-        def patch_by_another_name(_: int) -> None:
-            import math as local
-            local.pi = 3
+    def test_what_an_item_leaves_in_its_folder_goes_whatever_its_modes(self) -> None:
+        def lock(_: int) -> Any:
+            found = os.listdir()
+            os.makedirs("model/tables")
+            Path("model/tables/rates").touch()
+            os.chmod("model/tables", 0o555)
+            os.chmod("model", 0)
+            os.chmod(".", 0o555)
+            return found
 
-        quiet = numpy.seterr
-        for function in [patch, patch_by_another_name, lambda _: quiet("ignore"), lambda _: setattr(numpy, "pi", 3),
-                         lambda _: numpy.set_printoptions(2), lambda _: vars(numpy).clear(), lambda _: os.chdir("/"),
-                         lambda name: __import__(name), eval, lambda _: pa.scalar(1).as_py() + len(venv.__name__)]:
-            self.assertFalse(only_computes(function), function)
-        self.assertFalse(only_computes(lambda call: call(), [functools.partial(numpy.seterr, "ignore")]))
+        # Root would ignore the modes.
+        obeying = Path("obeying").absolute()
+        dropped = "setpriv --bounding-set=-dac_override,-dac_read_search" * (os.geteuid() == 0)
+        obeying.write_text(f'#!/bin/sh\nexec {dropped} {sys.executable} "$@"\n')
+        obeying.chmod(0o755)
+        self.assertEqual(farm.map(lock, range(3), tasks=1, python=str(obeying)), [[]] * 3)
 
-    def test_packages_are_imported_once_and_draw_as_they_would(self) -> None:
+    def test_an_item_may_spawn_processes(self) -> None:
+        def roots(method: str) -> Any:
+            with ProcessPoolExecutor(1, multiprocessing.get_context(method)) as pool:
+                return list(pool.map(math.sqrt, [4, 9]))
+
+        self.assertEqual(farm.map(roots, ["spawn"]), [[2, 3]])
+
+    def test_other_packages_are_imported_by_each_item_and_draw_as_they_would(self) -> None:
         imports = Path("imports").absolute()
         python = install("drawing", weather=f"""
 import random, numpy
@@ -281,7 +329,7 @@ random.seed(5), numpy.random.seed(5)
         self.assertEqual(len(set(sum(free, []))), 30 * 4)
         old, new = numpy.random.RandomState(5).random(), numpy.random.default_rng(5).random()
         self.assertEqual(list(fixed), [[random.Random(5).random(), new, old, random.Random(5).random(), old]] * 30)
-        self.assertEqual(noted(imports).total(), 2)
+        self.assertEqual(noted(imports).total(), 30)
 
     def test_native_code_seeds_itself_for_each_item(self) -> None:
         import duckdb  # type: ignore[import]

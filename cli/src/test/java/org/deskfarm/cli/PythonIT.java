@@ -48,6 +48,7 @@ final class PythonIT {
         "sql.Queries",
         "tables",
         "post",
+        "references",
         "functions.Map",
         "functions.Failures",
         "functions.UnfitPcs",
