@@ -101,16 +101,12 @@ class Connection:
 
     def put_frame(self, frame: Any, path: str, *, replace: bool = False) -> None:
         """Stores a pandas or polars frame, or anything else that pyarrow takes for a table, for queries to read."""
-        try:
-            table = _with_spelled_periods(_tables.as_table(frame, unnamed_labels=True))
-        except (OverflowError, TypeError, ValueError) as error:
-            raise DataError(str(error)) from error
-        if len({name.lower() for name in table.column_names}) < table.num_columns or not table.num_columns:
-            raise ProgrammingError("A table needs at least one column, and each needs a name of its own.")
         with tempfile.TemporaryDirectory(prefix="deskfarm-frame-") as folder:
             file = os.path.join(folder, "frame.parquet")
-            importlib.import_module("pyarrow.parquet").write_table(
-                table, file, row_group_size=_GROUP_ROWS, coerce_timestamps="us")
+            try:
+                _write_parquet(_with_spelled_periods(_tables.as_table(frame, unnamed_labels=True)), file)
+            except (NotImplementedError, OverflowError, TypeError, ValueError) as error:
+                raise DataError(str(error)) from error
             _runs.run_command([*self._words, "put", *["--replace"] * replace, "--", file, os.fspath(path)])
 
     def _results(self, path: str, call: _task.ItemCall | None, classes: Sequence[type] | None) -> list[Any]:
@@ -167,6 +163,13 @@ class Connection:
             if not self._gateway.is_running():
                 self._start()
             return self._gateway.post(request)
+
+
+def _write_parquet(table: Any, file: str) -> None:
+    if len({name.lower() for name in table.column_names}) < table.num_columns or not table.num_columns:
+        raise ProgrammingError("A table needs at least one column, and each needs a name of its own.")
+    parquet = importlib.import_module("pyarrow.parquet")
+    parquet.write_table(table, file, row_group_size=_GROUP_ROWS, coerce_timestamps="us")
 
 
 def _with_spelled_periods(table: Any) -> Any:

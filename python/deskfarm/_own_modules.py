@@ -4,6 +4,7 @@ import dis
 import functools
 import importlib.machinery
 import importlib.util
+import itertools
 import os
 import sys
 import threading
@@ -69,13 +70,21 @@ def imported_by(code: types.CodeType, package: str | None, found: dict[str, type
 def _imports(body: types.CodeType, package: str | None) -> Iterator[str]:
     """Each follows its packages. A name that is taken from a module may be a module too."""
     for code in codes_in(body):
+        if not {"import_module", "__import__"}.isdisjoint(code.co_names):
+            for text in code.co_consts:
+                if isinstance(text, str) and all(map(str.isidentifier, text.split("."))):
+                    yield from _with_packages(text)
         steps = [step for step in dis.get_instructions(code) if step.opname != "EXTENDED_ARG"]
         for level, taken, step in zip(steps, steps[1:], steps[2:]):
             if step.opname == "IMPORT_NAME":
                 with suppress(ImportError):
-                    parts = importlib.util.resolve_name("." * level.argval + step.argval, package).split(".")
-                    yield from (".".join(parts[:end + 1]) for end in range(len(parts)))
-                    yield from (".".join([*parts, name]) for name in taken.argval or ())
+                    module = importlib.util.resolve_name("." * level.argval + step.argval, package)
+                    yield from _with_packages(module)
+                    yield from (f"{module}.{name}" for name in taken.argval or ())
+
+
+def _with_packages(module: str) -> Iterator[str]:
+    return itertools.accumulate(module.split("."), "{}.{}".format)
 
 
 def _source(name: str, parent: types.ModuleType | Source | None) -> Source | None:

@@ -50,6 +50,8 @@ def _of_array(value: Any) -> object:
     """An array, a series, or one of numpy's scalars."""
     if value.shape:
         return [_value(each) for each in value]
+    if getattr(value, "mask", False):
+        return None
     if value.dtype.kind in "Mm":
         # In nanoseconds, item() would give a whole number.
         micros = value.astype(f"{value.dtype.kind}8[us]")

@@ -245,7 +245,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             common.arrays[id(value)] = value
             if id(value) in common.views:
                 return common.views[id(value)].reduce_view(value)
-        elif type(value).__module__.startswith("pandas.") and not callable(value):
+        elif type(value).__module__.partition(".")[0] == "pandas" and not callable(value):
             parts = value.__reduce_ex__(self.proto)
             common.of_pandas.update((id(array), array) for array in _views.arrays_in(parts))
             return parts

@@ -56,6 +56,8 @@ class LeftBehind:
 def make_importable(name: str, module: types.ModuleType | Source) -> None:
     if isinstance(module, Source):
         SOURCES[name] = module
+        # It may have the name of one of Python's.
+        sys.modules.pop(name, None)
         finders: list[Any] = sys.meta_path
         if _Importer not in finders:
             finders.insert(0, _Importer)

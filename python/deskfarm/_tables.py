@@ -2,6 +2,7 @@
 
 import datetime
 import importlib
+import itertools
 import sys
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -19,6 +20,7 @@ def as_table(frame: Any, *, unnamed_labels: bool = False) -> Any:
     else:
         table = pa.table(frame)
         given = list(frame.values()) if isinstance(frame, Mapping) else []
+        _check_labels([each.index for each in given if pandas and isinstance(each, pandas.Series)])
     for field, column, values in zip(table.schema, table.columns, given):
         # Arrow goes by a column's first object, and cuts the others to fit.
         are_objects = isinstance(values, (list, tuple)) or str(getattr(values, "dtype", "")) in ("object", "category")
@@ -44,6 +46,16 @@ def conform(made: Any, schema: Any) -> Any:
 
 def is_period(arrow_type: Any) -> bool:
     return bool(getattr(arrow_type, "extension_name", "") == "pandas.period")
+
+
+def _check_labels(indexes: list[Any]) -> None:
+    """Arrow joins series by position, and pandas by label. One that only counts its rows may go with a selection."""
+    unlike = indexes[:1] + [each for each in indexes if not each.equals(indexes[0])]
+    for one, other in itertools.combinations(unlike, 2):
+        counts = any(each.equals(sys.modules["pandas"].RangeIndex(len(each))) for each in (one, other))
+        if not one.equals(other) and (not counts or set(one) == set(other)):
+            raise ValueError("The columns are series whose labels differ. Make a DataFrame of them to join them by"
+                             " label, or take their values to join them by position.")
 
 
 def _has_times(pa: Any, kind: Any) -> bool:

@@ -101,6 +101,7 @@ from statistics import variance
 def step(n):
     from plain import basis
     if n % 2: from plain.deeper import stress
+    if n > 2: __import__("shock")
     basis.RATES.append(n)
     return basis.RATES, variance([0, n])
 """, """
@@ -113,6 +114,7 @@ def step(n): return table#.file.read(4)
 
 FILES = {
     "statistics.py": "def variance(values): return 'the firm has its own'",
+    "shock.py": "import plain.basis\nplain.basis.RATES.append('shocked')",
     "plain/basis.py": "RATES = [1]",
     "plain/deeper/stress.py": "from .. import basis\nbasis.RATES.append('stressed')",
 }

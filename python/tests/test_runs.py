@@ -1,5 +1,6 @@
 """Simulations that last: stored results, retries, kept failures and shipped environments."""
 
+import base64
 import dataclasses
 import enum
 import functools
@@ -12,7 +13,7 @@ import random
 import subprocess
 import sys
 import tarfile
-import unittest
+import unittest.mock
 import venv
 import zipfile
 from collections import Counter
@@ -44,6 +45,12 @@ class Line(enum.Enum):
 
 
 SEEN: list[int] = []
+
+# An Enum's member, a float, a named tuple and a dict, each of a class of the script's.
+OF_0_6 = """
+gAWVqwAAAAAAAABLACiMEWRlc2tmYXJtLl9yZXN1bHRzlIwKX293bl9jbGFzc5STlChLAIwIX19tYWluX1+UjAFMlE50lFKUTWcShZRSlGgCKEsBaAOM
+AU2UTnSUUpRHP/gAAAAAAACFlIGUaAIoSwJoA4wBUJSMA2xvd5SMBGhpZ2iUhpR0lFKUSwFLAoaUgZRoAihLA2gDjAFUlE50lFKUKYGUjARwYWlklEsD
+c3SUXZSHlC4="""
 
 
 def note(file: Path, number: int) -> None:
@@ -165,9 +172,22 @@ class Stored(unittest.TestCase):
             column = pandas.Series(mixed, dtype=object)
             for frame in [{"x": mixed}, column.to_frame("x"), pandas.DataFrame({"n": 1}, column)]:
                 self.assertRaises(deskfarm.DataError, farm.put_frame, frame, "/runs/mixed")
-        farm.put_frame({"a": [numpy.datetime64(day)], "b": [pa.scalar(noon)], "c": [zoned], "d": [[day]]}, "/runs/pure")
+        farm.put_frame({"a": [numpy.datetime64(noon)], "b": [pa.scalar(noon)], "c": [zoned], "d": [[day]]}, "/pure")
         farm.put_frame(pandas.DataFrame({"x": [day, datetime(2024, 1, 3), None]}), "/runs/mixed")
         self.assertEqual(farm.sql("FROM '/runs/mixed'").to_arrow()["x"].to_pylist(), [day, date(2024, 1, 3), None])
+
+    def test_series_are_not_joined_against_their_labels(self) -> None:
+        import pandas
+        paid = pandas.Series([1, 2], ["home", "motor"])
+        counted = paid.reset_index(drop=True)
+        for one, other in [(paid, paid[::-1]), (paid, paid.rename(str.upper)), (counted, counted[::-1])]:
+            self.assertRaisesRegex(deskfarm.DataError, "labels", farm.put_frame, {"a": one, "b": other}, "/runs/joined")
+        farm.put_frame({"a": paid, "b": paid * 2, "c": counted}, "/runs/joined")
+        self.assertEqual(farm.cursor().execute("FROM '/runs/joined'").fetchall(), [(1, 2, 1), (2, 4, 2)])
+
+    def test_results_of_release_0_6_are_read_without_their_classes(self) -> None:
+        _, (line, money, pair, totals), _ = deskfarm._runs.read_message(base64.b64decode(OF_0_6), None)
+        self.assertEqual((line.args, money.args, pair.high, totals.items), ((4711,), (1.5,), 2, {"paid": 3}))
 
     def test_a_run_gives_only_its_own_results(self) -> None:
         first = farm.map(abs, [-1], output="/runs/latest", detach=True)
@@ -282,8 +302,14 @@ class AsInANewProcess(unittest.TestCase):
         for function, first in [(leap, 29), (widen, -2)]:
             self.assertEqual(farm.map(function, range(20), tasks=1), [first] * 20)
 
-    def test_every_item_has_its_own_process(self) -> None:
-        self.assertEqual(len(set(farm.map(lambda _: os.getpid(), range(20), tasks=1))), 20)
+    def test_nor_if_a_package_hands_them_its_own_objects(self) -> None:
+        def close(_: int) -> int:
+            from pandas.tseries.holiday import get_calendar  # type: ignore[import]
+            rules = get_calendar("USFederalHolidayCalendar").rules
+            rules.append(rules[0])
+            return len(rules)
+
+        self.assertEqual(len(set(farm.map(close, range(20), tasks=1))), 1)
 
     def test_what_an_item_leaves_in_its_folder_goes_whatever_its_modes(self) -> None:
         def lock(_: int) -> Any:
@@ -301,6 +327,15 @@ class AsInANewProcess(unittest.TestCase):
         obeying.write_text(f'#!/bin/sh\nexec {dropped} {sys.executable} "$@"\n')
         obeying.chmod(0o755)
         self.assertEqual(farm.map(lock, range(3), tasks=1, python=str(obeying)), [[]] * 3)
+
+    def test_nothing_is_compiled_ahead_once_numba_has_threads(self) -> None:
+        compiled = unittest.mock.Mock(overloads={"int64": None})
+        preloader = deskfarm._preloading.Preloader(deskfarm._preloading.Hints([], True, True, frozenset()))
+        preloader._compiled, preloader._signatures = [compiled], [0]
+        self.assertEqual(len(preloader.lesson().signatures), 1)
+        threads = {"numba.np.ufunc.parallel": unittest.mock.Mock(_is_initialized=True)}
+        with unittest.mock.patch.dict(sys.modules, threads):
+            self.assertIsNone(preloader.lesson())
 
     def test_an_item_may_spawn_processes(self) -> None:
         def roots(method: str) -> Any:
@@ -393,3 +428,22 @@ class Environments(unittest.TestCase):
         self.assertRaisesRegex(deskfarm.ProgrammingError, "is no file", farm.map, abs, [1], env="no-such.tar")
         Path("environment.yml").write_text("dependencies: [numpy]\n")
         self.assertRaisesRegex(deskfarm.DatabaseError, "not a zip", farm.map, abs, [1], env="environment.yml")
+
+
+class KnownBugs(unittest.TestCase):
+    """PythonIT expects these to fail."""
+
+    def test_other_views_follow_what_they_show(self) -> None:
+        names, masked, rates = numpy.array(["a", None]), numpy.ma.zeros(2), {"motor": 1}
+        views = names[:1], masked[:1], rates.values()
+
+        def stress(_: int) -> Any:
+            names[0], masked[0], rates["motor"] = "b", 5, 2
+            return [next(iter(view)) for view in views]
+
+        self.assertEqual(farm.map(stress, [0]), [["b", 5, 2]], "the views are stale")
+
+    def test_keys_to_erase_may_lie_below_a_named_folder(self) -> None:
+        farm.sql("CREATE TABLE '/erased' CLUSTER BY policy AS SELECT 'P1' AS policy")
+        farm.put_frame({"policy": ["P1"]}, "/requests/day=1/keys")
+        command("table", "erase", "/erased", "--keys", "/requests/day=1/keys")

@@ -127,6 +127,9 @@ class Values(unittest.TestCase):
         self.assertEqual(fetch("SELECT 'a' = $none, 'a' IN $some, 'a' IN $no, 2 > $half",
                                {"none": None, "some": ["a", "b"], "no": [], "half": 1.5}), [(None, True, False, True)])
 
+    def test_a_masked_parameter_is_null(self) -> None:
+        self.assertEqual(fetch("SELECT ?", [numpy.ma.array([1.5, 2], mask=[False, True])]), [([1.5, None],)])
+
     def test_bad_parameters_are_refused(self) -> None:
         for parameters in [[], [1, 2], "a", [object()], [Decimal("NaN")], [2**200], [pandas.Timestamp(1)]]:
             with self.subTest(parameters), self.assertRaises(deskfarm.Error):

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.deskfarm.net.PeerConfig;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -101,6 +103,30 @@ final class PythonIT {
       office.ok("user", "add", "bob");
       unittest(own.resolve("admin/profile"), "offices.Confined");
     }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "other_views_part_from_what_they_show",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "A Python function gets copies of a dict's views, and of views of masked arrays and of"
+              + " arrays of objects, so they miss what it then writes. Make them in the function.",
+      failsWith = "the views are stale")
+  void everyViewFollowsWhatItShows() throws Exception {
+    unittest(farm.profile(), "runs.KnownBugs.test_other_views_follow_what_they_show");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "erase_refuses_keys_below_named_folder",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "`table erase` refuses a file of keys below a folder such as `day=2026-05-01`, as having"
+              + " two columns. Move the file.",
+      failsWith = "has 2 columns")
+  void keysToEraseMayLieBelowANamedFolder() throws Exception {
+    unittest(farm.profile(), "runs.KnownBugs.test_keys_to_erase_may_lie_below_a_named_folder");
   }
 
   private static List<Integer> waitingAt(Path gate) {
