@@ -21,7 +21,7 @@ Parts, kept files and partitions all take this way, so a million maps with no re
 | Only make the turn cheaper | It would still grow with the names' lengths, on the slowest PC that has a seat |
 | Build each task's folder as it wins | Works for kept files, but a partition's file is numbered among all tasks' files, and its folder is shared |
 | Log the names in parts, as a put does | They are in the log already, with their winners |
-| Count a name three times more, as the catalogue does | Built first. The job of 999,000 names of 200 characters then weighed 1.9 GB and failed. A snapshot has a name in the winner or in the tree, never in both |
+| Count a name once more, and not three times, since a snapshot has it in the winner or in the tree | Built, and taken out. 999,000 names of 200 characters then weigh 1.5 GB and not 1.9, and so are allowed in a heap of 2 GB. On an overloaded machine no command waited over 2 s, but the leader changed once, and the job had not committed after 92 s. The cause was not traced |
 
 ## What is left in one turn
 

@@ -10,4 +10,4 @@
 
 **Test.** `LargeOutputTest.noRecordIsMuchOfTheWorkAndASeatThatHasJustStartedPublishesTheSame`.
 
-**Cost.** A round of the log for each step.
+**Cost.** A round of the log for each step. With names of 200 characters that job weighs more than a heap of 2 GB has free, and fails with that reason.

@@ -82,8 +82,7 @@ public final class JobWeight {
   static long of(Winner winner) {
     long weight = WINNER + Footprint.ofMessage(winner.getSerializedSize());
     for (LeftFile file : winner.getOutput().getFilesList()) {
-      // A snapshot has the name either in the winner or in the tree, and the winner counts that.
-      weight += Footprint.ofFiles(1, 0) + file.getName().length();
+      weight += Footprint.ofFiles(1, 0) + Footprint.ofName(file.getName().length());
     }
     for (WrittenFile file : winner.getOutput().getWrittenList()) {
       weight += Footprint.ofFiles(1, file.getSerializedSize()) + PARTITION;
