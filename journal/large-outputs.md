@@ -25,4 +25,4 @@ Parts, kept files and partitions all take this way, so a million maps with no re
 
 ## What is left in one turn
 
-The commit still visits each file a few times, to date it, charge it and hold its objects. In `LargeOutputTest` that allocates under a quarter of what building the tree does. An output is limited to a million such files, as a put is.
+The commit still visits each file a few times, to date it, charge it and hold its objects. In `LargeOutputTest` that allocates under a quarter of what building the tree does. On real processes, on a machine with twice the work that it had cores for, 999,000 files with names of 23 characters committed under one leader, 65 s after the last maps, and the slowest command took 9 s. An output is limited to a million such files, as a put is.
