@@ -4,14 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.core.store.state.PeerRecord;
-import org.deskfarm.core.store.state.PlaceKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,21 +21,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Separation {
   private enum Level {
-    MACHINE(PlaceKeys::machine, COPIES),
-    SWITCH(PlaceKeys::networkSwitch, 2);
+    MACHINE(COPIES),
+    SWITCH(2);
 
     private static final List<Level> ALL = List.of(values());
 
-    private final ToLongFunction<PlaceKeys> key;
     private final int enough;
 
-    Level(ToLongFunction<PlaceKeys> key, int enough) {
-      this.key = key;
+    Level(int enough) {
       this.enough = enough;
     }
 
     long of(PeerRecord peer) {
-      return key.applyAsLong(peer.placeKeys());
+      return this == MACHINE ? peer.placeKeys().machine() : peer.placeKeys().networkSwitch();
     }
 
     /** How many of these peers are in that one's place. */
@@ -59,8 +57,7 @@ public final class Separation {
   private final ObjectTable table;
 
   /** By level, peers that could take a copy, each in another place, and no more than enough. */
-  private final List<List<PeerRecord>> takers =
-      Level.ALL.stream().<List<PeerRecord>>map(_ -> new ArrayList<>()).toList();
+  private final Map<Level, List<PeerRecord>> takers = new EnumMap<>(Level.class);
 
   Separation(ObjectTable table) {
     this.table = table;
@@ -69,8 +66,8 @@ public final class Separation {
   /** These peers are present, and have room for optional copies. */
   void review(List<PeerRecord> open) {
     for (Level level : Level.ALL) {
-      List<PeerRecord> some = takers.get(level.ordinal());
-      some.clear();
+      List<PeerRecord> some = new ArrayList<>();
+      takers.put(level, some);
       for (int i = 0; i < open.size() && some.size() < level.enough; i++) {
         if (level.beside(open.get(i), some) == 0) {
           some.add(open.get(i));
@@ -84,7 +81,7 @@ public final class Separation {
     for (Level level : Level.ALL) {
       if (level.places(holders) < Math.min(level.enough, holders.size())) {
         Predicate<PeerRecord> elsewhere = peer -> level.beside(peer, holders) == 0;
-        if (takers.get(level.ordinal()).stream().anyMatch(elsewhere)) {
+        if (takers.getOrDefault(level, List.of()).stream().anyMatch(elsewhere)) {
           return elsewhere;
         }
       }
