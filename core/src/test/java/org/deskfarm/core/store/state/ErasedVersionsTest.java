@@ -65,6 +65,19 @@ final class ErasedVersionsTest {
   }
 
   @Test
+  void aTableThatIsRemovedWhileItsSnapshotIsErasedFromStaysInTheTrash() {
+    tables.create("ann", "/claims", "a");
+    store.run("ann snapshot /claims");
+    tables.insert("ann", "/claims", "b");
+    TableLineage erased = tables.table("/claims").lineage().toBuilder().addErasures(7).build();
+    tables.eraseFrom("ann", "/claims", erased, "a");
+    store.run("ann rm /claims");
+    tables.eraseFrom("ann", "/claims@q", erased, "a");
+    store.run("ann restore /claims");
+    assertThat(tables.rows("/claims")).containsOnly("b");
+  }
+
+  @Test
   void aMovedTablesTrashIsPurgedAlsoOutOfFolders() {
     tables.create("ann", "/book/t", "a", "b");
     store.run("ann put /book/notes", "ann snapshot /book", "ann revert /book");
