@@ -24,6 +24,8 @@ import org.deskfarm.format.wire.Remainder;
 import org.deskfarm.format.wire.Remainder.Kind;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.TableRead;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -196,6 +198,44 @@ final class PlantedMarkerTest implements TableReads.Readers {
     }
     assertThat(listed(TABLE))
         .containsOnly(Remainder.newBuilder().setKind(Kind.UNKNOWN).setName("/old/OUTPUT").build());
+  }
+
+  @Test
+  @KnownBug(
+      slug = "output_of_untraced_file_is_not_listed",
+      rank = Rank.SECURITY,
+      summary =
+          "`table erasures` lists an output of 0.6.0 that has lost its job, as after a recovery"
+              + " from tags, but not what a later job has made from it.",
+      failsWith = "/derived")
+  void whatIsMadeFromAnUnknownFileIsUnknown() {
+    var object = ObjectRef.newBuilder().setId(1).setSize(1).build();
+    store.catalogue.holdings.add(object, ObjectPurpose.OUTPUT, List.of());
+    var file = Manifest.newBuilder();
+    file.addChunksBuilder().setObject(object);
+    store.catalogue.names.attach("/old", Inode.file("it", 1, file.build()), "it", false);
+    derive("/old", "/derived");
+    tables.erase("it", TABLE, MARKER);
+    assertThat(names(TABLE)).contains("/old", "/derived");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "recovery_forgets_other_profiles_backup",
+      rank = Rank.SECURITY,
+      summary =
+          "If a backup folder was first used in the history that a recovery has lost, and by"
+              + " another profile than the recovery's, `table erasures` misses it until its next"
+              + " backup.",
+      failsWith = "BACKUP")
+  void aBackupOfALostHistoryIsListed() {
+    Catalogue older = Catalogue.restore(store.catalogue.snapshot());
+    backUpAndPrune();
+    store.catalogue = older;
+    older.recovered(new Random(1));
+    store.apply(ADMIN, StoreRecord.newBuilder().setDiscardUnnamed(true));
+    tables.erase("it", TABLE, MARKER);
+    assertThat(listed(TABLE)).extracting(Remainder::getKind).contains(Kind.BACKUP);
   }
 
   @Test
