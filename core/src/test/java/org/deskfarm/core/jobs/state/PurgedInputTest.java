@@ -37,7 +37,7 @@ class PurgedInputTest extends OnAJobLog {
     put(ANN, "/in/a", 1);
     long job = fail(submit(ANN, job("/in", "/out")));
 
-    assertThat(jobs.history(job).image().build().toByteString().toStringUtf8()).contains(RECORD);
+    assertThat(jobs.history(job).status().getFailure()).contains(RECORD);
     assertThat(new JobReports(jobs).images())
         .hasSize(1)
         .noneMatch(image -> image.toStringUtf8().contains(RECORD));

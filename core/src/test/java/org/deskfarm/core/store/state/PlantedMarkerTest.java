@@ -270,9 +270,9 @@ final class PlantedMarkerTest implements TableReads.Readers {
     store.run("it rm /extract");
     tables.erase("it", TABLE, MARKER);
     assertThat(names(TABLE)).containsOnly("/extract");
-    store.run("it " + awayAndBack.split(";")[0], "it restore /extract");
+    store.run("it " + awayAndBack.split(";", -1)[0], "it restore /extract");
     backUpAndPrune();
-    store.run("it purge /extract", "it " + awayAndBack.split(";")[1]);
+    store.run("it purge /extract", "it " + awayAndBack.split(";", -1)[1]);
     assertThat(listed(TABLE)).extracting(Remainder::getKind).containsOnly(Kind.BACKUP);
     backUpAndPrune();
     assertThat(listed(TABLE)).isEmpty();

@@ -145,7 +145,7 @@ final class RestoredRightsTest {
       }
       history.add(step);
       kept = count == 15 ? files() : kept;
-      String[] words = step.split(" ");
+      String[] words = step.split(" ", -1);
       kept.forEach(
           (path, file) -> {
             Set<String> users = could.computeIfAbsent(file, _ -> new HashSet<>());
