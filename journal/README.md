@@ -271,3 +271,20 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [Quotas and alerts](quotas.md)
 - [An IT lead's commands, through changes of leader](it-walk-through.md)
 - [A stolen desktop](stolen-desktops.md): who has held the keys, and sealing them
+
+## Bugs where features meet
+
+- [Erasing only what was named](erasing-what-was-named.md)
+- [Outputs of a million files](large-outputs.md)
+- [The largest job, on 1,000 peers](largest-job.md)
+- [`--at-once` has one owner](licences.md)
+- [Loading tables: the checks of a folder, and knowing a file again](loading-tables.md)
+- [Overload must not feed itself](overload.md)
+- [One step for the rights to a new tree](publishing.md)
+- [What a Python item is given, and what it gives back](python-items.md)
+- [One version for a query](query-versions.md)
+- [Recovering a table, and doing without a lost file](recovering-tables.md)
+- [Keeping copies off peers that fail together](separation.md)
+- [Unknown is not clear](sources-of-rows.md)
+- [Tokens in a table's version](statement-tokens.md)
+- [Users' text among ours](users-text.md)
