@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.gson.JsonParser;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -13,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,7 +33,7 @@ final class DriversIT {
   @Test
   void eachClientReadsATableThroughAKilledLeader(@TempDir Path folder) throws Exception {
     AnalystTools.assumeInstalled();
-    Optional<Path> odbc = odbcDriver();
+    Optional<Path> odbc = RealPostgres.odbcDriver();
     assumeTrue(
         odbc.isPresent()
             && Files.exists(Path.of("/usr/bin/psql"))
@@ -98,11 +96,5 @@ final class DriversIT {
       printed.put(client.getKey(), client.getValue().get().out());
     }
     return printed;
-  }
-
-  private static Optional<Path> odbcDriver() throws IOException {
-    try (Stream<Path> folders = Files.list(Path.of("/usr/lib"))) {
-      return folders.map(each -> each.resolve("odbc/psqlodbcw.so")).filter(Files::exists).findAny();
-    }
   }
 }

@@ -3,6 +3,7 @@ package org.deskfarm.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
@@ -25,6 +26,8 @@ import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TimeZone;
@@ -65,10 +68,13 @@ final class PostgresIT {
       twins.ok(List.of("share", "/paid", "--with", "bob"));
     }
     bob = Cluster.connect(folder.resolve("bob.profile"), Duration.ofMinutes(3));
-    var unread = new ByteArrayOutputStream();
-    server =
-        new PostgresServer(0, PASSWORD, bob, new JobWatch(new Terminal(unread, unread, false)));
+    server = serve(bob);
     port = URI.create(server.address()).getPort();
+  }
+
+  private static PostgresServer serve(Cluster user) throws IOException {
+    var unread = new ByteArrayOutputStream();
+    return new PostgresServer(0, PASSWORD, user, new JobWatch(new Terminal(unread, unread, false)));
   }
 
   @AfterAll
@@ -151,6 +157,33 @@ final class PostgresIT {
                     row.getObject(4).toString()))
             .containsExactly("60", "007", "1.23456", "3 days");
       }
+    }
+  }
+
+  @Test
+  void aPreparedStatementGivesPostgreSqlsAnswersWhileItsTableChanges() throws Exception {
+    try (var postgres = new RealPostgres();
+        Cluster owner = farm.connect();
+        PostgresServer gateway = serve(owner)) {
+      JdbcTwins.compare(farm, gateway.address(), postgres.address, 1);
+    }
+  }
+
+  @Test
+  void odbcPsycopgAndSqlAlchemyGetPostgreSqlsAnswers() throws Exception {
+    AnalystTools.assumeInstalled();
+    Optional<Path> odbc = RealPostgres.odbcDriver();
+    assumeTrue(odbc.isPresent(), "Skipped for want of psqlODBC: see CONTRIBUTING.md");
+    try (var postgres = new RealPostgres();
+        Cluster owner = farm.connect();
+        PostgresServer gateway = serve(owner)) {
+      var variables =
+          Map.of(
+              "GATEWAY", gateway.address(),
+              "POSTGRES", postgres.address,
+              "ODBC_DRIVER", odbc.orElseThrow().toString(),
+              "DESKFARM_PROFILE", farm.profile().toString());
+      AnalystTools.bash(folder, variables, "python \"$SCRIPTS/twins.py\" 1");
     }
   }
 

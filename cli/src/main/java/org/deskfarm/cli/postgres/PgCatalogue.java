@@ -12,9 +12,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.client.table.Queries;
 import org.deskfarm.format.wire.PlanExpression;
@@ -24,6 +26,8 @@ import org.deskfarm.query.Fragments;
 import org.deskfarm.query.SqlText;
 import org.deskfarm.query.SqlTypes;
 import org.deskfarm.sql.plan.QueryParameters;
+import org.deskfarm.sql.plan.QueryPlanner;
+import org.deskfarm.sql.plan.RefusedStatementException;
 import org.deskfarm.sql.run.DuckDbDatabase;
 import org.deskfarm.sql.run.DuckDbException;
 import org.deskfarm.sql.run.DuckDbLibrary;
@@ -39,7 +43,8 @@ final class PgCatalogue {
       Pattern.compile(
           "(?i)\"?(pg_\\w+|information_schema|version|reg(class|type)"
               + "|current_(schemas?|database|catalog|user|setting)|session_user)\"?");
-  private static final Pattern OF_STORE = Pattern.compile("(?is)(from|join) (\\S+ \\. )*['\"]/.*");
+  private static final Pattern OF_STORE =
+      Pattern.compile("(?is)(from|join|pivot|unpivot) (\\( )*(\\S+ \\. )*['\"]/.*");
   private static final Pattern OF_TABLES = Pattern.compile("(?i)pg_(class|tables|views)|tables");
   private static final Pattern OF_COLUMNS = Pattern.compile("(?i)pg_attribute|columns");
 
@@ -58,6 +63,13 @@ final class PgCatalogue {
   private static final Pattern KEYWORD =
       Pattern.compile("(?i)(current_user|session_user|current_catalog)\\b(?!\\()");
   private static final Pattern JSON_OBJECT = Pattern.compile("(?i)json_build_object\\b");
+
+  /** In PostgreSQL a backslash is the escape unless another is named. */
+  private static final Pattern LIKE =
+      Pattern.compile(
+          "(?is)I?LIKE\\s*+(?:\\(%s\\)|%1$s)(?:::\\w++)?+(?!\\s*(?:ESCAPE|\\|))"
+              .formatted("(?:E'(?:[^'\\\\]++|\\\\.|'')*+'|(?:'[^']*+')++|\\$\\d++)(?:::\\w++)?+"));
+
   private static final Pattern PARAMETER = Pattern.compile("\\$(\\d+)");
 
   private final DuckDbLibrary duckDb;
@@ -71,15 +83,19 @@ final class PgCatalogue {
   }
 
   /** Whether it names a catalogue or one of its functions, and no stored table. */
-  static boolean isAsked(String statement) {
+  static boolean isAsked(String statement, QueryPlanner planner) {
     List<String> words = PgText.words(statement);
-    for (int at = 0; at < words.size(); at++) {
-      String next = String.join(" ", words.subList(at, Math.min(words.size(), at + 6)));
-      if (OF_STORE.matcher(next).matches()) {
-        return false;
-      }
+    if (!has(words, OF_CATALOGUE)) {
+      return false;
     }
-    return has(words, OF_CATALOGUE);
+    try {
+      return planner.paths(statement).isEmpty();
+    } catch (RefusedStatementException _) {
+      // It may be in SQL that only PostgreSQL takes, or have a PIVOT that lists no values.
+      return IntStream.range(0, words.size())
+          .mapToObj(at -> String.join(" ", words.subList(at, Math.min(words.size(), at + 8))))
+          .noneMatch(OF_STORE.asMatchPredicate());
+    }
   }
 
   void answer(String statement, Map<String, PlanExpression> parameters, Queries.AnswerSink sink)
@@ -87,7 +103,7 @@ final class PgCatalogue {
     List<String> words = PgText.words(statement);
     String translated = inDuckDbsWords(statement, parameters);
     try (var database = new DuckDbDatabase(duckDb)) {
-      fill(database, listed(words, translated));
+      fill(database, words, translated);
       String select = inColumnOrder(database, translated, words);
       List<SqlColumn> columns;
       try {
@@ -131,21 +147,17 @@ final class PgCatalogue {
     }
   }
 
-  /** Only a statement that names no table has the columns of all found. */
-  private List<PgTables.Listed> listed(List<String> words, String select)
-      throws IOException, InterruptedException {
-    if (!has(words, OF_TABLES) && !has(words, OF_COLUMNS)) {
-      return List.of();
+  /** All, unless the statement plainly asks for the columns of some. */
+  private static Predicate<PgTables.Listed> wanted(DuckDbDatabase database, String select) {
+    try {
+      return PgNamedTables.condition(select)
+          .map(condition -> database.run("SELECT path FROM stored WHERE " + condition))
+          .map(Set::copyOf)
+          .<Predicate<PgTables.Listed>>map(named -> table -> named.contains(List.of(table.path())))
+          .orElse(_ -> true);
+    } catch (DuckDbException _) {
+      return _ -> true;
     }
-    List<PgTables.Listed> all = tables.list();
-    if (!has(words, OF_COLUMNS)) {
-      return all;
-    }
-    Predicate<PgTables.Listed> named =
-        table ->
-            select.contains(SqlText.literal(table.path()))
-                || select.contains(Integer.toString(table.oid()));
-    return tables.withColumns(all, all.stream().anyMatch(named) ? named : _ -> true);
   }
 
   private static String inDuckDbsWords(String statement, Map<String, PlanExpression> parameters) {
@@ -156,6 +168,7 @@ final class PgCatalogue {
     text = PgText.replace(text, JSON_OBJECT, _ -> "json_object");
     text = PgText.replace(text, NO_EFFECT, _ -> "");
     text = PgText.replace(text, KEYWORD, match -> match.group(1) + "()");
+    text = PgText.replace(text, LIKE, match -> match.group() + " ESCAPE '\\'");
     return PgText.replace(
         text,
         PARAMETER,
@@ -182,7 +195,10 @@ final class PgCatalogue {
     return columns;
   }
 
-  private void fill(DuckDbDatabase database, List<PgTables.Listed> listed) throws IOException {
+  private void fill(DuckDbDatabase database, List<String> words, String select)
+      throws IOException, InterruptedException {
+    boolean ofColumns = has(words, OF_COLUMNS);
+    List<PgTables.Listed> listed = ofColumns || has(words, OF_TABLES) ? tables.list() : List.of();
     try (InputStream in = requireNonNull(PgCatalogue.class.getResourceAsStream("catalogue.sql"))) {
       PgText.statements(new String(in.readAllBytes(), UTF_8)).forEach(database::run);
     }
@@ -207,8 +223,10 @@ final class PgCatalogue {
         database,
         "stored",
         listed.stream().map(table -> List.of(table.oid(), table.path(), table.view() ? "v" : "r")));
+    database.lockDown(MEMORY_BYTES);
     List<List<?>> fields = new ArrayList<>();
-    for (PgTables.Listed table : listed) {
+    for (PgTables.Listed table :
+        ofColumns ? tables.withColumns(listed, wanted(database, select)) : listed) {
       for (int place = 0; place < table.columns().size(); place++) {
         SqlColumn column = table.columns().get(place);
         fields.add(
@@ -221,7 +239,6 @@ final class PgCatalogue {
       }
     }
     insert(database, "fields", fields.stream());
-    database.lockDown(MEMORY_BYTES);
   }
 
   private static void insert(DuckDbDatabase database, String table, Stream<List<?>> rows) {

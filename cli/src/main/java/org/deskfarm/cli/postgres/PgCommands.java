@@ -46,14 +46,16 @@ final class PgCommands implements AutoCloseable {
   private final PgQueries queries;
   private final PgCatalogue catalogue;
   private final PgRows.Patience patience;
-  private final PgSettings settings = new PgSettings();
+  private final PgSettings settings;
 
   /** By their names, which portals and cursors share. */
   private final Map<String, Bound> open = new HashMap<>();
 
   private boolean inTransaction;
 
-  PgCommands(PgQueries queries, PgCatalogue catalogue, PgRows.Patience patience) {
+  PgCommands(
+      PgQueries queries, PgCatalogue catalogue, PgSettings settings, PgRows.Patience patience) {
+    this.settings = settings;
     this.queries = queries;
     this.catalogue = catalogue;
     this.patience = patience;
@@ -73,7 +75,7 @@ final class PgCommands implements AutoCloseable {
       String text,
       Map<String, PlanExpression> parameters,
       List<Integer> formats,
-      @Nullable List<SqlColumn> promised) {
+      PgPromise promise) {
     close(name);
     if (open.size() >= MOST_PORTALS) {
       throw new PgError("54000", "a session may have " + MOST_PORTALS + " cursors open");
@@ -81,7 +83,7 @@ final class PgCommands implements AutoCloseable {
       throw new PgError(PgError.READ_ONLY, "this connection only reads; use `deskfarm sql`");
     }
     var portal =
-        givesRows(text) ? new PgPortal(() -> rows(text, parameters), formats, promised) : null;
+        givesRows(text) ? new PgPortal(() -> rows(text, parameters), formats, promise) : null;
     var bound = new Bound(text, parameters, portal);
     open.put(name, bound);
     return bound;
@@ -101,9 +103,9 @@ final class PgCommands implements AutoCloseable {
       return rows(text, parameters).columns();
     }
     try (PgRows rows =
-        SHOW.matcher(text).matches() || PgCatalogue.isAsked(text)
+        SHOW.matcher(text).matches()
             ? rows(text, parameters)
-            : new PgRows(sink -> sink.start(queries.columns(text, parameters)), patience)) {
+            : ask(text, parameters, sink -> sink.start(queries.columns(text, parameters)))) {
       return rows.columns();
     }
   }
@@ -153,10 +155,19 @@ final class PgCommands implements AutoCloseable {
     } else if (show.matches()) {
       return oneValue(show.group(1), settings.show(show.group(1)));
     }
+    return ask(text, parameters, sink -> queries.answer(text, parameters, sink));
+  }
+
+  /** DuckDB parses it on the rows' thread, which has the stack for that. */
+  private PgRows ask(String text, Map<String, PlanExpression> parameters, PgRows.Source ofStore) {
     return new PgRows(
-        PgCatalogue.isAsked(text)
-            ? sink -> catalogue.answer(text, parameters, sink)
-            : sink -> queries.answer(text, parameters, sink),
+        sink -> {
+          if (PgCatalogue.isAsked(text, queries.planner())) {
+            catalogue.answer(text, parameters, sink);
+          } else {
+            ofStore.run(sink);
+          }
+        },
         patience);
   }
 
@@ -191,7 +202,13 @@ final class PgCommands implements AutoCloseable {
         if (!declare.matches() || !givesRows(declare.group(2))) {
           throw new PgError(PgError.UNSUPPORTED, "a cursor only goes forward, through a query");
         }
-        var _ = bind(name(declare.group(1)), declare.group(2), command.parameters, List.of(), null);
+        var _ =
+            bind(
+                name(declare.group(1)),
+                declare.group(2),
+                command.parameters,
+                List.of(),
+                new PgPromise(false));
         return "DECLARE CURSOR";
       }
       default -> {}

@@ -18,6 +18,9 @@ final class PgError extends RuntimeException {
   static final String BAD_MESSAGE = "08P01";
   static final String TOO_MANY = "53300";
 
+  /** PostgreSQL's words, which drivers know. */
+  static final String OTHER_COLUMNS = "cached plan must not change result type";
+
   private static final long serialVersionUID = 1;
 
   final String state;

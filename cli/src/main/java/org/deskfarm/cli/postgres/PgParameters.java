@@ -1,6 +1,8 @@
 package org.deskfarm.cli.postgres;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.function.Predicate.not;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
@@ -15,9 +17,13 @@ import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.LocalTime;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.deskfarm.format.wire.PlanExpression;
@@ -26,37 +32,52 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the value of a parameter. It is bound as a constant, and never put into the statement. */
 final class PgParameters {
+  static final int UNTYPED = 0;
   static final int TEXT_ARRAY = 1009;
+
+  /** Our own number, for one that has no type but stands where only an array can. */
+  static final int UNTYPED_ARRAY = -1;
 
   /** By the type of an array, that of its elements. */
   private static final Map<Integer, PgType> ARRAYS =
-      Map.of(
-          1000,
-          PgType.BOOL,
-          1005,
-          PgType.INT2,
-          1007,
-          PgType.INT4,
-          1016,
-          PgType.INT8,
-          TEXT_ARRAY,
-          PgType.TEXT,
-          1015,
-          PgType.TEXT,
-          1022,
-          PgType.FLOAT8,
-          1182,
-          PgType.DATE,
-          1231,
-          PgType.NUMERIC);
+      Map.ofEntries(
+          Map.entry(1000, PgType.BOOL),
+          Map.entry(1001, PgType.BYTEA),
+          Map.entry(1003, PgType.TEXT),
+          Map.entry(1005, PgType.INT2),
+          Map.entry(1007, PgType.INT4),
+          Map.entry(TEXT_ARRAY, PgType.TEXT),
+          Map.entry(1014, PgType.TEXT),
+          Map.entry(1015, PgType.TEXT),
+          Map.entry(1016, PgType.INT8),
+          Map.entry(1021, PgType.FLOAT4),
+          Map.entry(1022, PgType.FLOAT8),
+          Map.entry(1028, PgType.INT8),
+          Map.entry(1115, PgType.TIMESTAMP),
+          Map.entry(1182, PgType.DATE),
+          Map.entry(1183, PgType.TIME),
+          Map.entry(1185, PgType.TIMESTAMPTZ),
+          Map.entry(1187, PgType.INTERVAL),
+          Map.entry(1231, PgType.NUMERIC),
+          Map.entry(2951, PgType.UUID));
 
+  /** char, name, json, xml, unknown, bpchar and varchar. */
+  private static final Set<Integer> TEXTS = Set.of(18, 19, 114, 142, 705, 1042, 1043);
+
+  /** oid, timetz and jsonb, whose binary forms are no text. */
+  private static final Set<Integer> SPELT_AS_TEXT = Set.of(26, 1266, 3802);
+
+  private static final Pattern ARRAY =
+      Pattern.compile(
+          "(?s)\\{(?:\\s*+(?:\"(?:[^\"\\\\]++|\\\\.)*+\"\\s*+|[^{},\"]++)(?:,|(?=\\})))*+\\}");
+  private static final Pattern HEX = Pattern.compile("\\\\x(?:\\p{XDigit}{2})*+");
   private static final Pattern ELEMENT =
       Pattern.compile(
           "\"((?:[^\"\\\\]++|\\\\.)*+)\"|(?:[^{},\\s\\\\]++|\\\\.)++(?:\\s++(?:[^{},\\s\\\\]++|\\\\.)++)*+",
           Pattern.DOTALL);
   private static final Pattern ESCAPED_BYTE = Pattern.compile("\\\\(\\\\|[0-3][0-7]{2})|[^\\\\]+");
 
-  /** So JDBC sends a date, with no type. DuckDB takes a zone only after a time. */
+  /** So JDBC sends a date, with no type or the one that we have told it. DuckDB wants a time too. */
   static final String ZONED_DATE = "(\\d{4}-\\d\\d-\\d\\d) ([+-]\\d\\d(?::\\d\\d){0,2})";
 
   private static final Pattern ONLY_ZONED_DATE = Pattern.compile("\\A" + ZONED_DATE + "\\z");
@@ -65,10 +86,15 @@ final class PgParameters {
 
   private PgParameters() {}
 
-  /** With an {@code oid} of 0, it is text that SQL converts as the statement needs. */
+  /** One with no type becomes whatever the statement wants in its place. */
   static PlanExpression of(int oid, boolean binary, byte @Nullable [] value) {
     try {
-      return QueryParameters.of(value == null ? JsonNull.INSTANCE : read(oid, binary, value));
+      if (value == null) {
+        return QueryParameters.of(JsonNull.INSTANCE);
+      }
+      return oid == UNTYPED || oid == UNTYPED_ARRAY
+          ? untyped(oid, binary, value)
+          : QueryParameters.of(read(oid, binary, value));
     } catch (BufferUnderflowException
         | IllegalArgumentException
         | IndexOutOfBoundsException
@@ -81,16 +107,56 @@ final class PgParameters {
   /**
    * For describing a statement before it has values.
    *
-   * @param typed empty text, which gives a result the right type. Otherwise NULL, which fits more
+   * @param typed a zero, which gives a result the right type. Otherwise text is NULL, and fits more
    */
   static PlanExpression standIn(int oid, boolean typed) {
     PgType type = PgType.withOid(oid);
-    if (ARRAYS.containsKey(oid)) {
+    byte[] zero = "0.0".getBytes(UTF_8);
+    if (ARRAYS.containsKey(oid) || oid == UNTYPED_ARRAY) {
       return QueryParameters.of(new JsonArray());
-    } else if (type == PgType.NUMERIC) {
-      return of(oid, false, "0.0".getBytes(UTF_8));
+    } else if (oid == UNTYPED && typed) {
+      return QueryParameters.untyped(
+          List.of(
+              standIn(PgType.TEXT.oid, true),
+              standIn(PgType.NUMERIC.oid, true),
+              standIn(PgType.INT4.oid, true)));
+    } else if (type == PgType.NUMERIC || (type == PgType.TEXT && typed)) {
+      return of(type.oid, false, zero);
     }
     return of(oid, true, typed || type.bytes > 0 ? new byte[Math.max(0, type.bytes)] : null);
+  }
+
+  /** Whether its value decides how many decimals a result has. */
+  static boolean swaysDecimals(int oid) {
+    return oid <= UNTYPED || ARRAYS.getOrDefault(oid, PgType.withOid(oid)) == PgType.NUMERIC;
+  }
+
+  private static PlanExpression untyped(int oid, boolean binary, byte[] value) {
+    List<PlanExpression> readings = new ArrayList<>();
+    Consumer<JsonElement> add =
+        read -> {
+          PlanExpression plain = QueryParameters.of(read);
+          readings.add(plain);
+          QueryParameters.asNumber(plain).filter(not(plain::equals)).ifPresent(readings::add);
+        };
+    if (oid == UNTYPED_ARRAY) {
+      add.accept(read(TEXT_ARRAY, binary, value));
+    } else if (binary) {
+      // So ODBC sends bytes.
+      if (Arrays.equals(value, new String(value, UTF_8).getBytes(UTF_8))) {
+        add.accept(read(PgType.TEXT.oid, true, value));
+      }
+      add.accept(read(PgType.BYTEA.oid, true, value));
+    } else {
+      String text = PgMessage.decode(value);
+      add.accept(read(PgType.TEXT.oid, false, value));
+      if (ARRAY.matcher(text).matches()) {
+        add.accept(array(PgType.TEXT, value));
+      } else if (HEX.matcher(text).matches()) {
+        add.accept(read(PgType.BYTEA.oid, false, value));
+      }
+    }
+    return QueryParameters.untyped(readings);
   }
 
   private static JsonElement read(int oid, boolean binary, byte[] value) {
@@ -99,9 +165,12 @@ final class PgParameters {
       return binary ? array(element, ByteBuffer.wrap(value)) : array(element, value);
     }
     PgType type = PgType.withOid(oid);
+    if (type.oid != oid && !TEXTS.contains(oid) && (binary || !SPELT_AS_TEXT.contains(oid))) {
+      throw new PgError(PgError.UNSUPPORTED, "a parameter can't have PostgreSQL's type " + oid);
+    }
     String text = binary ? spelled(type, value) : spelled(type, PgMessage.decode(value));
     return typed(
-        type, oid == 0 ? ONLY_ZONED_DATE.matcher(text).replaceFirst("$1 00:00:00$2") : text);
+        type, oid == PgType.TEXT.oid ? ONLY_ZONED_DATE.matcher(text).replaceFirst("$1 00:00:00$2") : text);
   }
 
   private static JsonElement typed(PgType type, String text) {
@@ -135,7 +204,7 @@ final class PgParameters {
   private static JsonArray array(PgType type, byte[] text) {
     String written = PgMessage.decode(text);
     if (!written.startsWith("{") || written.startsWith("{{")) {
-      throw new PgError(PgError.UNSUPPORTED, "an array may have one dimension");
+      throw new PgError(PgError.UNSUPPORTED, "an array with one dimension is wanted, as in {a,b}");
     }
     var list = new JsonArray();
     for (var each : ELEMENT.matcher(written).results().toList()) {

@@ -2,9 +2,7 @@ package org.deskfarm.cli.postgres;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.deskfarm.format.wire.SqlColumn;
 import org.jspecify.annotations.Nullable;
 
@@ -15,15 +13,16 @@ final class PgPortal implements AutoCloseable {
   /** None for text, one for all columns, or one for each. */
   private final List<Integer> formats;
 
-  /** Those that the client was given for the statement, if it was. It will decode by them. */
-  private final @Nullable List<SqlColumn> promised;
-
+  private final PgPromise promise;
   private @Nullable PgRows rows;
 
-  PgPortal(Supplier<PgRows> query, List<Integer> formats, @Nullable List<SqlColumn> promised) {
+  /** As it was described, or as its first rows were sent. */
+  private @Nullable List<SqlColumn> columns;
+
+  PgPortal(Supplier<PgRows> query, List<Integer> formats, PgPromise promise) {
     this.query = query;
     this.formats = formats;
-    this.promised = promised;
+    this.promise = promise;
   }
 
   static boolean isBinary(List<Integer> formats, int place) {
@@ -51,12 +50,18 @@ final class PgPortal implements AutoCloseable {
   }
 
   void describe(PgWriter out) throws IOException {
-    describe(columns(), formats, out);
+    if (columns == null) {
+      columns = promise.tell(rows().columns());
+    }
+    describe(columns, formats, out);
   }
 
   /** Sends up to so many rows, and says how many there were. */
   long send(long most, PgWriter out, Runnable check) throws IOException {
-    List<PgType> types = columns().stream().map(each -> PgType.of(each.getType())).toList();
+    if (columns == null) {
+      columns = promise.keep(rows().columns());
+    }
+    List<PgType> types = columns.stream().map(each -> PgType.of(each.getType())).toList();
     if (!rows().warning().isEmpty()) {
       out.warning(rows().warning());
     }
@@ -86,30 +91,5 @@ final class PgPortal implements AutoCloseable {
     } catch (IllegalArgumentException | ArithmeticException e) {
       throw new PgError(PgError.BAD_VALUE, "a value is beyond PostgreSQL's " + type.spelling);
     }
-  }
-
-  private List<SqlColumn> columns() throws IOException {
-    List<SqlColumn> columns = rows().columns();
-    if (promised != null && !holds(outline(promised), outline(columns))) {
-      // In these words, drivers prepare the statement again.
-      throw new PgError(PgError.UNSUPPORTED, "cached plan must not change result type");
-    }
-    return promised != null ? promised : columns;
-  }
-
-  /** A number with no decimals is bound as a whole number, and is spelled the same. */
-  private static boolean holds(List<PgType> promised, List<PgType> given) {
-    return promised.size() == given.size()
-        && IntStream.range(0, given.size())
-            .allMatch(
-                at ->
-                    promised.get(at) == given.get(at)
-                        || (promised.get(at) == PgType.NUMERIC
-                            && Set.of(PgType.INT2, PgType.INT4, PgType.INT8)
-                                .contains(given.get(at))));
-  }
-
-  private static List<PgType> outline(List<SqlColumn> columns) {
-    return columns.stream().map(column -> PgType.of(column.getType())).toList();
   }
 }

@@ -35,9 +35,10 @@ record PgQueries(Cluster cluster, QueryPlanner planner, Jobs.Watcher watcher) {
   }
 
   private static Queries.Statement statement(String text, Map<String, PlanExpression> parameters) {
+    var translated = PgDialect.of(text, parameters);
     return new Queries.Statement(
-        PgText.forDuckDb(text),
-        parameters,
+        translated.text(),
+        translated.parameters(),
         Cutter.usualLimits(job().getProgram().getMemoryBytes()));
   }
 

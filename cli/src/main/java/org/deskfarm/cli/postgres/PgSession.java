@@ -12,18 +12,14 @@ import java.util.Map;
 import java.util.Optional;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.SqlColumn;
-import org.deskfarm.format.wire.SqlType;
-import org.deskfarm.query.SqlTypes;
 import org.deskfarm.sql.plan.RefusedStatementException;
-import org.jspecify.annotations.Nullable;
 
 /** The simple and the extended protocol, for one client that has given the password. */
 final class PgSession {
   private static final int MOST_MESSAGE_BYTES = 4 << 20;
   private static final int MOST_STATEMENTS = 10_000;
 
-  /** {@code promised} is set once the client has had it described. */
-  private record Prepared(String text, List<Integer> types, @Nullable List<SqlColumn> promised) {}
+  private record Prepared(String text, List<Integer> types, PgPromise promise) {}
 
   private final Socket socket;
   private final DataInputStream in;
@@ -37,11 +33,16 @@ final class PgSession {
 
   /** {@code in} must support marks. */
   PgSession(
-      Socket socket, DataInputStream in, PgWriter out, PgQueries queries, PgCatalogue catalogue) {
+      Socket socket,
+      DataInputStream in,
+      PgWriter out,
+      PgQueries queries,
+      PgCatalogue catalogue,
+      PgSettings settings) {
     this.socket = socket;
     this.in = in;
     this.out = out;
-    commands = new PgCommands(queries, catalogue, this::checkClient);
+    commands = new PgCommands(queries, catalogue, settings, this::checkClient);
   }
 
   /** From any thread. It has no effect between statements. */
@@ -110,7 +111,7 @@ final class PgSession {
     List<String> statements = PgText.statements(message.string());
     message.requireEnd();
     for (String text : statements.isEmpty() ? List.of("") : statements) {
-      PgCommands.Bound bound = commands.bind("", text, Map.of(), List.of(), null);
+      PgCommands.Bound bound = commands.bind("", text, Map.of(), List.of(), new PgPromise(false));
       if (bound.portal() != null) {
         bound.portal().describe(out);
       }
@@ -145,10 +146,11 @@ final class PgSession {
     }
     for (int number : PgText.listParameters(text)) {
       if (number > 0 && number <= types.size() && types.get(number - 1) == 0) {
-        types.set(number - 1, PgParameters.TEXT_ARRAY);
+        types.set(number - 1, PgParameters.UNTYPED_ARRAY);
       }
     }
-    prepared.put(name, new Prepared(text, types, null));
+    var promise = new PgPromise(types.stream().anyMatch(PgParameters::swaysDecimals));
+    prepared.put(name, new Prepared(text, types, promise));
     out.send('1');
   }
 
@@ -175,7 +177,7 @@ final class PgSession {
               PgPortal.isBinary(formats, number - 1),
               values.get(number - 1).orElse(null)));
     }
-    var _ = commands.bind(portal, statement.text, parameters, resultFormats, statement.promised);
+    var _ = commands.bind(portal, statement.text, parameters, resultFormats, statement.promise);
     out.send('2');
   }
 
@@ -200,14 +202,19 @@ final class PgSession {
     List<SqlColumn> columns = PgCommands.givesRows(statement.text) ? columns(statement) : null;
     var _ = out.int16(statement.types.size());
     for (int type : statement.types) {
-      var _ = out.int32(type == 0 ? PgType.TEXT.oid : type);
+      var _ =
+          out.int32(
+              switch (type) {
+                case PgParameters.UNTYPED -> PgType.TEXT.oid;
+                case PgParameters.UNTYPED_ARRAY -> PgParameters.TEXT_ARRAY;
+                default -> type;
+              });
     }
     out.send('t');
     if (columns == null) {
       out.send('n');
     } else {
-      PgPortal.describe(columns, List.of(), out);
-      prepared.put(name, new Prepared(statement.text, statement.types, columns));
+      PgPortal.describe(statement.promise.fix(columns), List.of(), out);
     }
   }
 
@@ -215,23 +222,12 @@ final class PgSession {
     if (statement.types.isEmpty()) {
       return commands.columns(statement.text, Map.of());
     }
-    List<SqlColumn> columns;
     try {
-      columns = commands.columns(statement.text, standIns(statement, true));
+      return commands.columns(statement.text, standIns(statement, true));
     } catch (PgError | RefusedStatementException e) {
       checkCancelled();
-      columns = commands.columns(statement.text, standIns(statement, false));
+      return commands.columns(statement.text, standIns(statement, false));
     }
-    // The real values may give a decimal more places, and a driver would round it to those it
-    // knows.
-    SqlType anyNumber = SqlTypes.of(SqlType.Kind.HUGEINT);
-    return columns.stream()
-        .map(
-            each ->
-                each.getType().getKind() == SqlType.Kind.DECIMAL
-                    ? each.toBuilder().setType(anyNumber).build()
-                    : each)
-        .toList();
   }
 
   private static Map<String, PlanExpression> standIns(Prepared statement, boolean typed) {

@@ -1,5 +1,6 @@
 package org.deskfarm.cli.postgres;
 
+import org.deskfarm.format.wire.OpenedFiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,7 +15,6 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.Entry;
-import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.SqlColumn;
@@ -29,7 +29,7 @@ final class PgTables {
   /** It has no columns until somebody wants them, since finding them may take a job. */
   record Listed(String path, int oid, boolean view, List<SqlColumn> columns) {}
 
-  private record Known(long version, boolean table, List<SqlColumn> columns) {}
+  private record Known(long version, boolean table, boolean holdsTables, List<SqlColumn> columns) {}
 
   private static final int FIRST_OID = 100_000;
   private static final int MOST_NAMES = 10_000;
@@ -51,19 +51,19 @@ final class PgTables {
     addCandidates(inputsIn(Paths.ROOT), candidates);
     Map<String, Known> current = new HashMap<>();
     List<Listed> tables = new ArrayList<>();
-    for (Entry entry : candidates) {
+    for (int at = 0; at < candidates.size(); at++) {
+      Entry entry = candidates.get(at);
       String path = entry.getPath();
       try {
         long version = names.versionOf(path);
         Known was = known.get(path);
-        Known now =
-            was != null && was.version == version
-                ? was
-                : new Known(version, entry.getTable() || hasRows(path), List.of());
+        Known now = was != null && was.version == version ? was : look(entry, version);
         current.put(path, now);
         if (now.table) {
           int oid = oids.computeIfAbsent(path, _ -> FIRST_OID + oids.size());
           tables.add(new Listed(path, oid, entry.getView(), List.of()));
+        } else if (now.holdsTables) {
+          addCandidates(inputsIn(path), candidates);
         }
       } catch (Refused refused) {
         requireClosedOrGone(refused);
@@ -94,7 +94,7 @@ final class PgTables {
     }
     try {
       List<SqlColumn> columns = queries.columns("FROM " + SqlText.literal(table.path), Map.of());
-      known.computeIfPresent(table.path, (_, old) -> new Known(old.version, true, columns));
+      known.computeIfPresent(table.path, (_, old) -> new Known(old.version, true, false, columns));
       return columns;
     } catch (NotATable | RefusedStatementException unreadable) {
       return List.of();
@@ -118,6 +118,7 @@ final class PgTables {
                   .allMatch(
                       each ->
                           !each.getClosed()
+                              && !each.getTable()
                               && (!each.getFolder()
                                   || PARTITION.matcher(Paths.name(each.getPath())).matches()));
       if (whole) {
@@ -140,15 +141,22 @@ final class PgTables {
   }
 
   /** A job's output has no schema until its first query. */
-  private boolean hasRows(String path) throws IOException, InterruptedException {
+  private Known look(Entry entry, long version) throws IOException, InterruptedException {
+    if (entry.getTable()) {
+      return new Known(version, true, false, List.of());
+    }
+    OpenedFiles opened = names.outline(entry.getPath());
+    // What is named like a partition may have a declared table below it.
+    boolean holdsTables =
+        entry.getFolder() && opened.getFilesList().stream().anyMatch(file -> file.getManifest().hasTable());
+    return new Known(version, !holdsTables && hasRows(opened), holdsTables, List.of());
+  }
+
+  private static boolean hasRows(OpenedFiles opened) {
     try {
-      for (NamedFile file : InputFiles.of(names.outline(path)).files()) {
-        Manifest manifest = file.getManifest();
-        if (!manifest.getColumns().isEmpty() || manifest.getReading().getColumnsCount() > 0) {
-          return true;
-        }
-      }
-      return false;
+      return InputFiles.of(opened).files().stream()
+          .map(NamedFile::getManifest)
+          .anyMatch(each -> !each.getColumns().isEmpty() || each.getReading().getColumnsCount() > 0);
     } catch (NotATable e) {
       return false;
     }

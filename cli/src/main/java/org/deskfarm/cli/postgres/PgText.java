@@ -1,8 +1,9 @@
 package org.deskfarm.cli.postgres;
 
-import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -20,20 +21,9 @@ final class PgText {
           """,
           Pattern.COMMENTS | Pattern.DOTALL);
 
-  /** Tools put the schema before a table's name, and before a column's table. */
-  private static final Pattern SCHEMA =
-      Pattern.compile("(?i)(?:(?:deskfarm|\"deskfarm\")\\.)?(?:public|\"public\")\\.(?=\"/)");
-
-  /** DuckDB would round it to three places. */
-  private static final Pattern NUMERIC =
-      Pattern.compile("(?i)'([+-]?\\d+(?:\\.\\d+)?(?:e[+-]?\\d{1,2})?)'::numeric\\b(?!\\s*[(\\[])");
-
-  /** JDBC's simple mode puts a date into the statement so. */
-  private static final Pattern ZONED_DATE =
-      Pattern.compile("\\('" + PgParameters.ZONED_DATE + "'\\)");
-
-  private static final Pattern IN_ANY =
-      Pattern.compile("(?i)\\b(?:ANY|ALL)\\s*\\(\\s*\\$(\\d{1,5})\\s*\\)");
+  private static final Pattern LIST =
+      Pattern.compile(
+          "(?i)(?:(?:ANY|ALL)\\s*\\(\\s*\\$(\\d{1,5})\\s*\\)|IN\\s*\\$(\\d{1,5}+)(?!\\s*::))");
 
   private PgText() {}
 
@@ -68,17 +58,31 @@ final class PgText {
         .toList();
   }
 
-  /** Those that stand alone in an ANY or an ALL, and so must be arrays. */
-  static List<Integer> listParameters(String statement) {
-    return IN_ANY
+  /** Those that stand alone in an ANY or an ALL, or after an IN, and so must be arrays. */
+  static Set<Integer> listParameters(String statement) {
+    Set<Integer> numbers = new HashSet<>();
+    var _ =
+        replace(
+            statement,
+            LIST,
+            match -> {
+              numbers.add(Integer.valueOf(match.group(match.group(1) == null ? 2 : 1)));
+              return "";
+            });
+    return numbers;
+  }
+
+  /** Without comments. */
+  static List<MatchResult> tokens(String statement) {
+    return TOKEN
         .matcher(statement)
         .results()
-        .map(match -> Integer.valueOf(match.group(1)))
+        .filter(each -> each.group("comment") == null)
         .toList();
   }
 
   static List<String> words(String statement) {
-    return TOKEN.matcher(statement).results().map(MatchResult::group).toList();
+    return tokens(statement).stream().map(MatchResult::group).toList();
   }
 
   /** How many items a SELECT lists, if none is a star. */
@@ -93,16 +97,6 @@ final class PgText {
       items += depth == 0 && word.equals(",") ? 1 : 0;
     }
     return items;
-  }
-
-  /** Without what drivers add, and DuckDB would not take or would take otherwise. */
-  static String forDuckDb(String statement) {
-    String text = replace(statement, SCHEMA, _ -> "");
-    text =
-        replace(
-            text, ZONED_DATE, date -> "('%s 00:00:00%s')".formatted(date.group(1), date.group(2)));
-    return replace(
-        text, NUMERIC, number -> "(" + new BigDecimal(number.group(1)).toPlainString() + ")");
   }
 
   /** Replaces the matches that start where a word does, and so not within quotes or comments. */

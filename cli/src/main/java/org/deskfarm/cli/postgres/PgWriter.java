@@ -77,6 +77,10 @@ final class PgWriter {
 
   private void report(String severity, String state, String message) {
     var _ = string("S" + severity).string("V" + severity).string("C" + state);
+    if (message.equals(PgError.OTHER_COLUMNS)) {
+      // At this name, JDBC and others prepare the statement again by themselves.
+      var _ = string("RRevalidateCachedQuery");
+    }
     var _ = string("M" + message.strip()).int8(0);
   }
 }

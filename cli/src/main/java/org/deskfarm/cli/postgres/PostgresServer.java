@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -134,7 +135,12 @@ public final class PostgresServer implements AutoCloseable {
     } else if (code != VERSION_3) {
       out.int32(VERSION_3).int32(0).send('v');
     }
+    Map<String, String> asked = new HashMap<>();
+    for (String name = first.string(); !name.isEmpty(); name = first.string()) {
+      asked.put(name, first.string());
+    }
     scram.authenticate(in, out);
+    var settings = new PgSettings(asked);
     if (!room.tryAcquire()) {
       throw new PgError(PgError.TOO_MANY, "the gateway has " + MOST_SESSIONS + " sessions already");
     }
@@ -146,7 +152,7 @@ public final class PostgresServer implements AutoCloseable {
         out.string(setting.getKey()).string(setting.getValue()).send('S');
       }
       out.int32((int) (secret >> Integer.SIZE)).int32((int) secret).send('K');
-      var session = new PgSession(socket, in, out, queries, catalogue);
+      var session = new PgSession(socket, in, out, queries, catalogue, settings);
       sessions.put(secret, session);
       session.serve();
     } finally {

@@ -34,7 +34,7 @@ export function phaseTable({phases, leader_cpu_seconds: leader}) {
         element('td', 'time', number(phase.pcs)),
         ...[phase.half_seconds, phase.ninety_seconds, phase.last_seconds].map(time),
         shares(phase),
-        element('td', '', ...phase.last.map(pc => element('p', 'note', `${pc.peer}: ${spoken(pc.reason)}`))))))),
+        element('td', '', ...phase.last.map(pc => element('p', 'note', `${pc.peer}: ${spoken(pc.reason)}${pc.redid_for ? `, on PC ${pc.redid_for}` : ''}`))))))),
     element('p', 'note', `The leader's deciding thread used ${duration(leader)} of CPU meanwhile.`),
   ];
 }

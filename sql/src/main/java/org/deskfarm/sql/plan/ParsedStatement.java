@@ -92,6 +92,10 @@ final class ParsedStatement {
     return parameters.values().stream().map(ParsedStatement::parameter).distinct().toList();
   }
 
+  Map<String, Integer> parameterPlaces() {
+    return parameters.isEmpty() ? Map.of() : ParameterPlaces.of(root);
+  }
+
   /** The statement, with each parameter read from the variable of its name. */
   String withVariables(Set<String> lists) {
     byte[] bytes = text.getBytes(UTF_8);

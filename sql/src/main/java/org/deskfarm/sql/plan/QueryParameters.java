@@ -9,8 +9,10 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.math.BigDecimal;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.deskfarm.format.wire.PlanExpression;
@@ -29,6 +31,9 @@ public final class QueryParameters {
   /** As bc and R print them. Codes such as 12E3, +44 and 01.5 don't match. */
   private static final Pattern FRACTION =
       Pattern.compile("[+-]?((0|[1-9]\\d*)?\\.\\d+([eE][+-]?\\d+)?|(0|[1-9]\\d*)\\.?[eE][+-]\\d+)");
+
+  private static final Pattern ANY_NUMBER =
+      Pattern.compile("[+-]?(\\d{1,400}+\\.?\\d{0,400}+|\\.\\d{1,400})([eE][+-]?\\d{1,3})?");
 
   private static final int MOST_DIGITS = 38;
 
@@ -78,6 +83,51 @@ public final class QueryParameters {
     return untyped.setForm(Form.NULL).build();
   }
 
+  /**
+   * A value that came with no type, for {@link UntypedParameters} to settle.
+   *
+   * @param readings what it may be, with the plainest first
+   */
+  public static PlanExpression untyped(List<PlanExpression> readings) {
+    return readings.size() == 1
+        ? readings.getFirst()
+        : PlanExpression.newBuilder().addAllArguments(readings).build();
+  }
+
+  static boolean isUntyped(PlanExpression value) {
+    return value.getKindCase() == PlanExpression.KindCase.KIND_NOT_SET;
+  }
+
+  static boolean isNumber(PlanExpression value) {
+    return value.getType().getKind().name().matches("DECIMAL|DOUBLE|FLOAT|.*INT(EGER)?");
+  }
+
+  /** The number that a text spells, or a list of those. A number or a NULL stays as it is. */
+  public static Optional<PlanExpression> asNumber(PlanExpression value) {
+    if (isUntyped(value)) {
+      return asNumber(value.getArguments(0));
+    } else if (!value.hasType()) {
+      List<PlanExpression> numbers =
+          value.getArgumentsList().stream().flatMap(each -> asNumber(each).stream()).toList();
+      return Optional.of(value.toBuilder().clearArguments().addAllArguments(numbers).build())
+          .filter(list -> list.getArgumentsCount() == value.getArgumentsCount());
+    } else if (value.getType().getKind() != Kind.VARCHAR) {
+      return Optional.of(value).filter(QueryParameters::isNumber);
+    }
+    String text = value.getConstant().strip();
+    if (ANY_NUMBER.matcher(text).matches()) {
+      String plain = new BigDecimal(text).toPlainString();
+      if (plain.replaceAll("\\D", "").length() <= MOST_DIGITS) {
+        return Optional.of(exact(plain));
+      } else if (Double.isInfinite(Double.parseDouble(text))) {
+        return Optional.empty();
+      }
+    } else if (!text.matches("(?i)[+-]?inf(inity)?|nan")) {
+      return Optional.empty();
+    }
+    return Optional.of(PlanExpressions.constant(SqlTypes.of(Kind.DOUBLE), text));
+  }
+
   /** Their names, in lower case. */
   static Set<String> listsAmong(Map<String, PlanExpression> parameters) {
     return parameters.entrySet().stream()
@@ -101,6 +151,8 @@ public final class QueryParameters {
   public static String print(PlanExpression value) {
     if (value.hasType()) {
       return ExpressionPrinter.print(value);
+    } else if (isUntyped(value)) {
+      return "(" + print(value.getArguments(0)) + ")";
     }
     return value.getForm() == Form.NULL
         ? "NULL"

@@ -2,6 +2,7 @@ package org.deskfarm.sql.plan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -110,8 +111,7 @@ public final class QueryPlanner implements AutoCloseable {
     // It also holds the clock still, and its end drops the views.
     database.run("BEGIN");
     try {
-      String written = bound(parsed, parameters, plan);
-      parameters.forEach((name, value) -> refuseRounding(name, value, written, plan));
+      String written = bound(parsed, checked(parsed, parameters, plan.build()), plan);
       String cast = withCasts(written, plan);
       try {
         plan.addAllNames(names(written, cast, plan));
@@ -194,7 +194,7 @@ public final class QueryPlanner implements AutoCloseable {
     QueryPlan.Builder plan = withTables(parsed, tables);
     database.run("BEGIN");
     try {
-      String written = bound(parsed, parameters, plan);
+      String written = bound(parsed, checked(parsed, parameters, plan.build()), plan);
       return EmptyColumns.castsToText(written, trees())
           .or(() -> EmptyColumns.castsToText(withCasts(written, plan), trees()));
     } catch (RefusedStatementException _) {
@@ -235,19 +235,31 @@ public final class QueryPlanner implements AutoCloseable {
     return select("column_name FROM (DESCRIBE FROM query(" + SqlText.literal(statement) + "))");
   }
 
-  private void refuseRounding(
-      String name, PlanExpression value, String statement, QueryPlan.Builder plan) {
-    RoundedParameters.refuse(
-        name,
-        value,
-        standIn -> {
-          setVariable(name, standIn);
-          try {
-            return read(statement, plan.clone()).plan();
-          } finally {
-            setVariable(name, value);
+  /** The values as the statement is to have them, by their names in lower case. */
+  private Map<String, PlanExpression> checked(
+      ParsedStatement parsed, Map<String, PlanExpression> given, QueryPlan tables) {
+    requireValues(parsed.parameters(), given.keySet());
+    Map<String, PlanExpression> values = new HashMap<>();
+    given.forEach((name, value) -> values.put(name.toLowerCase(Locale.ROOT), value));
+    Map<String, PlanExpression> set = new HashMap<>();
+    Function<Map<String, PlanExpression>, Optional<JsonObject>> binder =
+        tried -> {
+          if (set.isEmpty()) {
+            var _ = bound(parsed, tried, tables.toBuilder());
+            set.putAll(tried);
           }
-        });
+          tried.forEach(
+              (name, value) -> {
+                if (!value.equals(set.put(name, value))) {
+                  setVariable(name, value);
+                }
+              });
+          return trees().plan(parsed.withVariables(QueryParameters.listsAmong(tried)), false);
+        };
+    Map<String, Integer> places = parsed.parameterPlaces();
+    Map<String, PlanExpression> settled = UntypedParameters.settle(values, places, binder);
+    RoundedParameters.refuse(settled, places, binder);
+    return settled;
   }
 
   /** Also notes in the plan, which has its tables, the results whose types are guessed. */

@@ -1,60 +1,86 @@
 package org.deskfarm.sql.plan;
 
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.gson.JsonObject;
 import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.deskfarm.format.wire.PlanExpression;
-import org.deskfarm.format.wire.PlanExpression.Form;
-import org.deskfarm.format.wire.QueryPlan;
-import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SqlType.Kind;
+import org.deskfarm.sql.plan.ParameterTrials.Binding;
 
 /**
  * Beside whole numbers DuckDB reads the text '01.5' as 2. Beside text it is a code, so only the
- * statement can tell whether such a parameter is safe.
+ * statement can tell whether such a parameter is safe. It isn't if the statement has more casts
+ * that round with the text than with a number in its place, however far from it they stand.
  */
 final class RoundedParameters {
-  /** It is no number, so the optimiser can't work out a cast of it, and leaves that in the plan. */
-  private static final String STAND_IN = "deskfarm_parameter";
-
   private RoundedParameters() {}
 
   /**
-   * @param planner plans the statement with another value for this parameter
+   * @param places by a parameter's name, what those of one column or list have in common
+   * @param binder gives DuckDB's plan of the statement with these values, if it has one
    */
   static void refuse(
-      String name, PlanExpression value, Function<PlanExpression, QueryPlan> planner) {
-    int decimals = value.getType().getKind() == Kind.VARCHAR ? decimalsOf(value.getConstant()) : 0;
-    if (decimals <= 0) {
+      Map<String, PlanExpression> parameters,
+      Map<String, Integer> places,
+      Function<Map<String, PlanExpression>, Optional<JsonObject>> binder) {
+    if (parameters.values().stream().allMatch(value -> decimalsOf(value) <= 0)) {
       return;
     }
-    QueryPlan trial;
-    try {
-      trial = planner.apply(value.toBuilder().setConstant(STAND_IN).build());
-    } catch (RefusedStatementException _) {
-      // Planning it in earnest explains any refusal that the stand-in didn't cause.
-      return;
-    }
-    if (new GuessedValues(trial)
-        .all().stream().anyMatch(each -> rounds(each.expression(), decimals))) {
-      throw new RefusedStatementException(
-          "$%s is the text '%s', which would be rounded to the type of the numbers beside it. Give it as a plain number, with no quotes and no zero in front."
-              .formatted(name, value.getConstant()));
+    List<String> texts =
+        parameters.keySet().stream().filter(name -> decimalsOf(parameters.get(name)) >= 0).toList();
+    var trials = new ParameterTrials(parameters, texts, value -> value, binder);
+    for (List<String> alike : texts.stream().collect(groupingBy(places::get)).values()) {
+      String finest =
+          alike.stream()
+              .max(Comparator.comparingInt(name -> decimalsOf(parameters.get(name))))
+              .orElseThrow();
+      int decimals = decimalsOf(parameters.get(finest));
+      long asText = decimals == 0 ? 0 : roundings(trials.with(alike, value -> value), decimals);
+      if (asText > 0
+          && asText
+              > roundings(
+                  trials
+                      .with(alike, value -> QueryParameters.asNumber(value).orElse(value))
+                      .or(() -> trials.without(alike)),
+                  decimals)) {
+        PlanExpression value = parameters.get(finest);
+        throw new RefusedStatementException(
+            "$%s %s, which would be rounded to the type of the numbers beside it. Give it as a plain number, with no quotes and no zero in front."
+                .formatted(
+                    finest,
+                    value.hasType()
+                        ? "is the text '" + value.getConstant() + "'"
+                        : "has a number as text"));
+      }
     }
   }
 
-  private static boolean rounds(PlanExpression cast, int decimals) {
-    SqlType type = cast.getType();
-    return cast.getForm() == Form.CAST
-        && cast.getArguments(0).getConstant().equals(STAND_IN)
-        && (type.getKind() == Kind.DECIMAL || type.getKind().name().matches(".*INT(EGER)?"))
-        && type.getScale() < decimals;
+  private static long roundings(Optional<Binding> binding, int decimals) {
+    return binding.stream()
+        .flatMap(each -> each.casts().stream())
+        .filter(cast -> cast.from().isText() && cast.to().isExact() && cast.to().scale() < decimals)
+        .count();
   }
 
-  private static int decimalsOf(String text) {
+  /** Of a text, or the most of a list's. Negative if none spells a number. */
+  private static int decimalsOf(PlanExpression value) {
+    if (value.getType().getKind() != Kind.VARCHAR) {
+      return value.getArgumentsList().stream()
+          .mapToInt(RoundedParameters::decimalsOf)
+          .max()
+          .orElse(-1);
+    }
     try {
-      return new BigDecimal(text.strip().replace("_", "")).stripTrailingZeros().scale();
-    } catch (NumberFormatException noNumber) {
-      return 0;
+      String text = value.getConstant().strip().replace("_", "");
+      return Math.max(0, new BigDecimal(text).stripTrailingZeros().scale());
+    } catch (NumberFormatException | ArithmeticException noNumber) {
+      return -1;
     }
   }
 }

@@ -205,7 +205,9 @@ class QueryPlannerTest {
         "id IN ($x, 7)",
         "id BETWEEN $x AND 9",
         "coalesce(nullif(id, 2), $x) > 1",
-        "id::DECIMAL(9, 1) < $x"
+        "id::DECIMAL(9, 1) < $x",
+        "id = (SELECT $x)",
+        "id IN (FROM (VALUES (1), ($x)))"
       })
   void textIsNotRoundedToANumber(String condition) {
     for (String text : List.of("01.55", "'1.55'", "1.55 ", "0155e-2")) {

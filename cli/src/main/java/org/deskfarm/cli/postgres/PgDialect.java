@@ -1,0 +1,98 @@
+package org.deskfarm.cli.postgres;
+
+import java.math.BigDecimal;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.sql.plan.QueryParameters;
+
+/** A statement without what drivers write and DuckDB would not take, or would take otherwise. */
+record PgDialect(String text, Map<String, PlanExpression> parameters) {
+  /** Tools put the schema before a table's name, and before a column's table. */
+  private static final Pattern SCHEMA =
+      Pattern.compile("(?i)(?:(?:deskfarm|\"deskfarm\")\\.)?(?:public|\"public\")\\.(?=\"/)");
+
+  /** JDBC's simple mode puts a date into the statement so. */
+  private static final Pattern ZONED_DATE =
+      Pattern.compile("\\('" + PgParameters.ZONED_DATE + "'\\)");
+
+  /** DuckDB takes only two digits after the x. */
+  private static final Pattern BYTES =
+      Pattern.compile(
+          "(?i)(?:E'\\\\|')\\\\x((?:\\p{XDigit}{2})*+)'(?=\\)?\\s*(?:::|AS\\s)\\s*bytea\\b)");
+
+  private static final String VALUE =
+      "('[+-]?\\d+(?:\\.\\d+)?(?:e[+-]?\\d{1,2})?'|\\d++(?:\\.\\d++)?|\\$\\d++)";
+
+  /** A NUMERIC keeps all its digits in PostgreSQL, and three decimals in DuckDB. */
+  private static final List<Pattern> NUMERIC_VALUES =
+      List.of(
+          Pattern.compile(
+              "(?i)(?<![.\\d][eE]?[+-]?)" + VALUE + "\\s*::\\s*numeric\\b(?!\\s*[(\\[])"),
+          Pattern.compile("(?i)CAST\\s*\\(\\s*" + VALUE + "\\s+AS\\s+numeric\\s*\\)"));
+
+  /** For a column. It has room for the product of two. */
+  private static final String FINE_DECIMAL = "DECIMAL(38,12)";
+
+  static PgDialect of(String statement, Map<String, PlanExpression> given) {
+    Map<String, PlanExpression> parameters = new HashMap<>(given);
+    String text = PgText.replace(statement, SCHEMA, _ -> "");
+    text =
+        PgText.replace(
+            text, ZONED_DATE, date -> "('%s 00:00:00%s')".formatted(date.group(1), date.group(2)));
+    text = PgText.replace(text, BYTES, hex -> "'" + hex.group(1).replaceAll("..", "\\\\x$0") + "'");
+    for (Pattern cast : NUMERIC_VALUES) {
+      text = PgText.replace(text, cast, value -> "(" + number(value.group(1), parameters) + ")");
+    }
+    return new PgDialect(withTypes(text), parameters);
+  }
+
+  private static String number(String written, Map<String, PlanExpression> parameters) {
+    if (!written.startsWith("$")) {
+      return new BigDecimal(written.replace("'", "")).toPlainString();
+    }
+    parameters.computeIfPresent(
+        written.substring(1),
+        (_, value) ->
+            QueryParameters.asNumber(value)
+                .orElseThrow(() -> new PgError(PgError.BAD_VALUE, written + " is no number")));
+    return written;
+  }
+
+  /** In casts, FLOAT and NUMERIC with no size mean less to DuckDB. */
+  private static String withTypes(String statement) {
+    List<MatchResult> tokens = PgText.tokens(statement);
+    var edited = new StringBuilder();
+    // For each open bracket, the two words before it.
+    Deque<String> calls = new ArrayDeque<>(List.of(""));
+    int done = 0;
+    for (int at = 0; at < tokens.size(); at++) {
+      String word = word(tokens, at);
+      if (word.equals("(")) {
+        calls.push(word(tokens, at - 2) + word(tokens, at - 1));
+      } else if (word.equals(")") && calls.size() > 1) {
+        calls.pop();
+      } else if (word.matches("float|numeric") && !word(tokens, at + 1).equals("(")) {
+        boolean inCast = word(tokens, at - 1).equals("as") && calls.element().endsWith("cast");
+        if (inCast || (word(tokens, at - 2) + word(tokens, at - 1)).equals("::")) {
+          // SQLAlchemy casts every divisor, and DuckDB divides in doubles anyway.
+          boolean divisor = inCast && calls.element().equals("/cast");
+          edited.append(statement, done, tokens.get(at).start());
+          edited.append(word.equals("float") || divisor ? "DOUBLE" : FINE_DECIMAL);
+          done = tokens.get(at).end();
+        }
+      }
+    }
+    return edited.append(statement, done, statement.length()).toString();
+  }
+
+  private static String word(List<MatchResult> tokens, int at) {
+    return at < 0 || at >= tokens.size() ? "" : tokens.get(at).group().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,96 @@
+package org.deskfarm.sql.plan;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.gson.JsonObject;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.sql.plan.ParameterTrials.Binding;
+import org.deskfarm.sql.plan.ParameterTrials.Cast;
+import org.deskfarm.sql.plan.ParameterTrials.Type;
+
+/**
+ * Gives each {@link QueryParameters#untyped} parameter the reading that the statement wants: the
+ * first of those that it takes with the fewest conversions to and from text.
+ */
+final class UntypedParameters {
+  private UntypedParameters() {}
+
+  /**
+   * @param places by a parameter's name, what those of one column or list have in common
+   * @param binder gives DuckDB's plan of the statement with these values, if it has one
+   */
+  static Map<String, PlanExpression> settle(
+      Map<String, PlanExpression> parameters,
+      Map<String, Integer> places,
+      Function<Map<String, PlanExpression>, Optional<JsonObject>> binder) {
+    List<String> untyped =
+        parameters.keySet().stream()
+            .filter(name -> QueryParameters.isUntyped(parameters.get(name)))
+            .toList();
+    if (untyped.isEmpty()) {
+      return parameters;
+    }
+    var trials =
+        new ParameterTrials(
+            parameters, untyped, value -> value.getArgumentsList().getLast(), binder);
+    Map<String, PlanExpression> settled = new HashMap<>(parameters);
+    for (List<String> alike :
+        untyped.stream()
+            .collect(groupingBy(name -> List.of(places.get(name), outline(parameters.get(name)))))
+            .values()) {
+      int reading = best(trials, alike, parameters.get(alike.getFirst()).getArgumentsCount());
+      alike.forEach(name -> settled.put(name, parameters.get(name).getArguments(reading)));
+    }
+    return settled;
+  }
+
+  /** Numbers, lists and bytes are tried apart. */
+  private static List<String> outline(PlanExpression untyped) {
+    return untyped.getArgumentsList().stream()
+        .map(each -> QueryParameters.isNumber(each) ? "" : each.getType().getKind().name())
+        .toList();
+  }
+
+  /** If none fits, planning with the first one says why. */
+  private static int best(ParameterTrials trials, List<String> names, int readings) {
+    int best = 0;
+    Binding kept = null;
+    for (int reading = 0; reading < readings; reading++) {
+      int tried = reading;
+      Binding binding = trials.with(names, value -> value.getArguments(tried)).orElse(null);
+      if (binding == null) {
+        continue;
+      } else if (kept == null || conversions(binding) < conversions(kept)) {
+        best = reading;
+        kept = binding;
+      } else if (conversions(binding) == conversions(kept)
+          && binding.callsOnLists() > kept.callsOnLists()) {
+        throw new RefusedStatementException(
+            "$%s came with no type, and may be a text or a list here. Write $%1$s::VARCHAR or $%1$s::VARCHAR[]."
+                .formatted(names.getFirst()));
+      }
+    }
+    return best;
+  }
+
+  private static long conversions(Binding binding) {
+    return binding.casts().stream().filter(UntypedParameters::converts).count();
+  }
+
+  /** A DOUBLE is read best from its text, and dates and the like have no other reading. */
+  private static boolean converts(Cast cast) {
+    Type from = cast.from();
+    Type to = cast.to();
+    if (from.isText() && to.isText()) {
+      return from.list() != to.list();
+    }
+    return from.isText()
+        ? to.isExact() || to.name().equals("BLOB") || to.list() != from.list()
+        : to.isText() && !from.name().matches("\"?NULL\"?");
+  }
+}
