@@ -28,10 +28,10 @@ def make(table: str, query: str) -> None:
         link.execute(f"DROP TABLE IF EXISTS {table}; CREATE TABLE {table} AS {query}".replace("unhex", "bytes"))
 
 
-def odbc(url: str) -> Any:
+def odbc(url: str, more: str = "") -> Any:
     at = urlsplit(url)
     return pyodbc.connect(f"Driver={os.environ['ODBC_DRIVER']};Server={at.hostname};Port={at.port};"
-                          f"Database={at.path[1:]};Uid={at.username};Pwd={at.password}", autocommit=True)
+                          f"Database={at.path[1:]};Uid={at.username};Pwd={at.password};{more}", autocommit=True)
 
 
 def second(url: str, **options: str) -> Any:
@@ -75,6 +75,7 @@ def parameters() -> None:
     reference = psycopg.connect(THEIRS, autocommit=True).cursor()
     cursors = {
         "ODBC": odbc(OURS).cursor(),
+        "ODBC, unprepared": odbc(OURS, "UseServerSidePrepare=0").cursor(),
         "psycopg": psycopg.connect(OURS, autocommit=True).cursor(),
         "psycopg2": second(OURS),
         "ClientCursor": psycopg.ClientCursor(psycopg.connect(OURS, autocommit=True)),
@@ -84,6 +85,7 @@ def parameters() -> None:
         ("SELECT sum(amount * ? + ?) FROM T WHERE paid >= ?", lambda: [number(1), number(0), number(100)]),
         ("SELECT count(*) FROM T JOIN (VALUES (?), (?)) v(paid) USING (paid)", lambda: [number(100), number(101)]),
         ("SELECT count(*) FROM T WHERE paid = (SELECT ?)", lambda: [number(100)]),
+        ("SELECT count(*) FROM T WHERE paid >= ? AND code <> ?", lambda: [number(100) + Decimal("0.01"), "7.0"]),
         ("SELECT sum(x) FROM (VALUES (1), (?)) v(x)", lambda: [number(0)]),
         ("SELECT paid FROM T UNION ALL SELECT ? ORDER BY 1", lambda: [number(9)]),
         ("SELECT count(*) FROM T WHERE paid IN (?, ?) OR code = ?", lambda: [number(100), number(101), "7"]),

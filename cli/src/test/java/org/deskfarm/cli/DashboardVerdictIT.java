@@ -72,6 +72,49 @@ final class DashboardVerdictIT extends OnOneFarm {
   }
 
   @Test
+  void aUserWhoseJobHasFailedForTheQuotaIsWarnedUntilItIsRaised(
+      @TempDir Path profile, @TempDir Path later) throws Exception {
+    farm.ok("user", "add", "una");
+    farm.ok("user", "quota", "una", "150kB");
+    farm.ok("--profile=una.profile", "put", write("may.csv", "a\n".repeat(50_000)), "/una/");
+    farm.run(
+            "--profile=una.profile",
+            "stream",
+            "--mapper=cat",
+            "--reducers=0",
+            "--input=/una/may.csv",
+            "--output=/una/out")
+        .expect(1);
+    try (var browser = new Browser(profile)) {
+      serve(browser, "--profile=una.profile", "dashboard", "--input", "/una/may.csv");
+      browser.awaitText("tonight", "May not fit", "failed for the quota");
+    }
+
+    farm.ok("user", "quota", "una", "10MB");
+    try (var browser = new Browser(later)) {
+      serve(browser, "--profile=una.profile", "dashboard", "--input", "/una/may.csv");
+      browser.awaitText("tonight", "In reach");
+    }
+  }
+
+  @Test
+  void aStatementShowsTheRowsThatItChangedAndAnUnknownJobShowsNoOther(@TempDir Path profile)
+      throws Exception {
+    farm.ok("sql", "CREATE TABLE '/paid' AS FROM range(1000) t(id)");
+    farm.ok("sql", "DELETE FROM '/paid' WHERE id IN (7, 8)");
+    farm.ok("sql", "CREATE VIEW '/small' AS FROM '/paid' WHERE id < 9");
+    farm.ok("sql", "DELETE FROM '/paid' WHERE id IN (5, 6)");
+    try (var browser = new Browser(profile)) {
+      serve(browser, "dashboard", "--input", "/small");
+      browser.awaitText("story", "Output /paid: 2 rows changed");
+      browser.awaitText("tonight", "In reach", "/paid");
+
+      browser.evaluate("location.hash = '#987654', location.reload(), 1");
+      browser.awaitText("story", "Job 987654 is not among");
+    }
+  }
+
+  @Test
   void aUserWhoMayReadNothingIsToldSo(@TempDir Path profile, @TempDir Path later) throws Exception {
     farm.ok("user", "add", "eve");
     farm.ok("put", write("july.csv", "a\n"), "/closed/");

@@ -2,6 +2,7 @@ package org.deskfarm.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -31,6 +32,26 @@ final class GatewayWholenessIT extends InOwnFolders {
     file("export/2023-03-01/hail.csv", hail + "P2,85\n");
     sync();
     rightOrRefused("^412", () -> assertThat(read(reader, day + "hail.csv")).isEqualTo(hail));
+  }
+
+  @Test
+  void twoSnapshotsOfOneNameAreNotMixed() throws Exception {
+    put("book/claims/all.csv", ROW);
+    put("book/reserves/all.csv", ROW);
+    run("snapshot", "create", "~/book", "last");
+    var reader = new S3Reader(begin("gateway", "--json"));
+    String last = "/deskfarm/" + own + "/book%40last/";
+    assertThat(read(reader, last + "claims/all.csv")).isEqualTo(ROW);
+    assertThat(read(reader, "/deskfarm?list-type=2&prefix=" + own + "%2Fbook%40last%2F"))
+        .contains("reserves/all.csv");
+    put("book/reserves/more.csv", ROW);
+    assertThat(read(reader, last + "reserves/all.csv")).isEqualTo(ROW);
+
+    run("snapshot", "remove", "~/book", "last");
+    run("snapshot", "create", "~/book", "last");
+
+    assertThatThrownBy(() -> read(reader, last + "reserves/more.csv"))
+        .hasMessageStartingWith("412");
   }
 
   @Test

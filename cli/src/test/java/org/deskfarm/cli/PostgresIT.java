@@ -37,6 +37,8 @@ import org.deskfarm.cli.postgres.PostgresServer;
 import org.deskfarm.cli.text.Terminal;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -184,6 +186,45 @@ final class PostgresIT {
               "ODBC_DRIVER", odbc.orElseThrow().toString(),
               "DESKFARM_PROFILE", farm.profile().toString());
       AnalystTools.bash(folder, variables, "python \"$SCRIPTS/twins.py\" 1");
+    }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "column_cast_to_numeric_keeps_twelve_decimals",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "On the PostgreSQL port, a column that is cast to a bare NUMERIC is rounded to 12"
+              + " decimals. PostgreSQL keeps them all.",
+      failsWith = "digits of the column")
+  void aCastToNumericKeepsAllOfAColumnsDigits() throws Exception {
+    try (Connection connection = connect(PASSWORD, "");
+        Statement query = connection.createStatement();
+        ResultSet row =
+            query.executeQuery("SELECT x::numeric FROM (VALUES (0.00000000000012)) t(x)")) {
+      assertThat(row.next()).isTrue();
+      assertThat(row.getBigDecimal(1)).as("digits of the column").isEqualByComparingTo("1.2e-13");
+    }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "jdbc_session_is_in_utc",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "Through JDBC, a statement takes the date or hour of a TIMESTAMPTZ in UTC. PostgreSQL"
+              + " takes it in the zone of the client's PC.",
+      failsWith = "date in the client's zone")
+  void theZoneThatJdbcSendsIsObeyed() throws Exception {
+    TimeZone usual = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("Europe/London"));
+    try (Connection connection = connect(PASSWORD, "");
+        Statement query = connection.createStatement();
+        ResultSet rows =
+            query.executeQuery("SELECT TIMESTAMPTZ '2024-06-30 23:30:00+00'::DATE::VARCHAR AS d")) {
+      assertThat(column(rows, "d")).as("date in the client's zone").containsExactly("2024-07-01");
+    } finally {
+      TimeZone.setDefault(usual);
     }
   }
 

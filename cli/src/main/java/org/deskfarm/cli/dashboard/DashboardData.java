@@ -1,5 +1,6 @@
 package org.deskfarm.cli.dashboard;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.gson.Gson;
@@ -7,18 +8,24 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.jobs.JobJson;
 import org.deskfarm.cli.jobs.JobStory;
 import org.deskfarm.cli.office.StatusJson;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.client.get.InputFiles;
+import org.deskfarm.client.get.NotATable;
+import org.deskfarm.client.get.ViewFound;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;
@@ -29,6 +36,9 @@ import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Span;
 import org.deskfarm.format.wire.UserUsage;
 import org.deskfarm.net.Credentials;
+import org.deskfarm.sql.plan.QueryPlanner;
+import org.deskfarm.sql.run.DuckDbDatabase;
+import org.deskfarm.sql.run.DuckDbLibrary;
 
 /** What the page shows, read from a cluster with the user's own credentials. */
 final class DashboardData implements Server.Source {
@@ -127,9 +137,19 @@ final class DashboardData implements Server.Source {
 
   private JsonElement checkInputs() throws IOException, InterruptedException {
     var checked = new JsonObject();
-    for (String path : inputs.isEmpty() && anyOutOfReach() ? List.of("/") : inputs) {
+    var paths = new ArrayList<>(inputs.isEmpty() && anyOutOfReach() ? List.of("/") : inputs);
+    for (int at = 0; at < paths.size(); at++) {
+      String path = paths.get(at);
       var input = new JsonObject();
       try {
+        Optional<List<String>> viewed = tablesOfView(path);
+        if (viewed.isPresent()) {
+          viewed.get().stream()
+              .filter(table -> !paths.contains(table))
+              .toList()
+              .forEach(paths::add);
+          continue;
+        }
         FsckReport report =
             inputs.isEmpty() ? cluster.names().fsck(path) : cluster.names().fsckInput(path);
         input.addProperty("chunks", report.getObjects());
@@ -142,6 +162,23 @@ final class DashboardData implements Server.Source {
       checked.add(path, input);
     }
     return checked;
+  }
+
+  /** Empty unless it is a view, which has no files of its own. */
+  private Optional<List<String>> tablesOfView(String path)
+      throws IOException, InterruptedException {
+    if (cluster.names().find(path).stream().anyMatch(Entry::getView)) {
+      try {
+        var _ = InputFiles.of(cluster.names().outline(path));
+      } catch (ViewFound view) {
+        try (var planner = new QueryPlanner(new DuckDbDatabase(DuckDbLibrary.load()))) {
+          return Optional.of(planner.paths(requireNonNull(view.definition).getView()));
+        }
+      } catch (NotATable _) {
+        // Its check as an input says why it can't be read.
+      }
+    }
+    return Optional.empty();
   }
 
   static JsonObject describe(Span span) {

@@ -34,12 +34,20 @@ final class Shown {
   private final Long2ObjectMap<Folder> folders = new Long2ObjectOpenHashMap<>();
   private final Long2LongMap versions = new Long2LongOpenHashMap();
 
+  /**
+   * A snapshot's folder is just like the one that it was taken of, so it goes by its version too.
+   */
+  private final Long2LongMap snapshots = new Long2LongOpenHashMap();
+
   /** The folders of one put are all alike. */
   private final Map<Folder, Folder> distinct = new HashMap<>();
 
   /** A folder stays as it was first shown. */
   synchronized void add(Entry entry) {
     long path = hash(entry.getPath());
+    if (entry.getFolder() && entry.getStart() != 0) {
+      snapshots.putIfAbsent(path, entry.getStart());
+    }
     if (!entry.getFolder()) {
       versions.mergeLong(path, versionOf(entry), (a, b) -> a == b ? a : SEVERAL);
     } else if (!folders.containsKey(path)) {
@@ -51,7 +59,7 @@ final class Shown {
   synchronized boolean hasOnly(Entry entry) {
     long path = hash(entry.getPath());
     return entry.getFolder()
-        ? new Folder(entry).equals(folders.get(path))
+        ? new Folder(entry).equals(folders.get(path)) && snapshots.get(path) == entry.getStart()
         : versions.getOrDefault(path, SEVERAL) == versionOf(entry);
   }
 

@@ -75,7 +75,8 @@ final class Explanation {
             phase.title(),
             pc.getPeer(),
             duration(pc.getFinishedMillis()),
-            PhaseView.spoken(pc.getReason()));
+            PhaseView.spoken(pc.getReason())
+                + (PhaseFindings.redidAnothers(pc) ? ", on PC " + pc.getRedid().getPeer() : ""));
       }
     }
     return any ? "\n" + table : "";

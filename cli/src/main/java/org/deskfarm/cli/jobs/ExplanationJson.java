@@ -51,6 +51,7 @@ final class ExplanationJson {
     var json = new JsonObject();
     json.addProperty("peer", pc.getPeer());
     json.addProperty("reason", PhaseView.key(pc.getReason()));
+    json.addProperty("redid_for", PhaseFindings.redidAnothers(pc) ? pc.getRedid().getPeer() : null);
     json.addProperty("seconds", pc.getFinishedMillis() / 1e3);
     json.addProperty("slowness", Math.round(100 * pc.getSlowness()) / 100.0);
     return json;

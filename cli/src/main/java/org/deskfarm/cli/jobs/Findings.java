@@ -41,10 +41,13 @@ final class Findings {
         Math.min(
             figures.getAbsentMillis(),
             job.getElapsedMillis() - figures.getMapTimes().getLongestRunMillis());
+    absent =
+        Math.max(
+            absent, PhaseView.of(job).stream().mapToLong(PhaseFindings::awaitedAbsentMillis).sum());
     if (absent >= LEAST_WAIT_MILLIS) {
       findings.add(
           "Absence: about %s lost with up to %s away or without slots."
-              .formatted(duration(absent), count(figures.getMostAbsentPeers(), "PC")));
+              .formatted(duration(absent), count(Math.max(1, figures.getMostAbsentPeers()), "PC")));
     }
     if (figures.getRetries() > 0) {
       findings.add(
@@ -72,6 +75,9 @@ final class Findings {
     }
     if (figures.getWastedTaskMillis() > 0) {
       findings.add("Waste: " + duration(figures.getWastedTaskMillis()) + " of task time in all.");
+    }
+    if (job.getQuery().getStepwise()) {
+      findings.addFirst("Memory: " + JobText.STEPWISE + ".");
     }
     if (job.hasQuery()) {
       findings.addFirst(

@@ -23,6 +23,10 @@ import org.deskfarm.format.wire.VersionRead;
 
 /** Jobs, described for people. */
 public final class JobText {
+  static final String STEPWISE =
+      "it proved too large for its tasks, and started again stepwise. That takes several times as"
+          + " long, and a larger --memory avoids it";
+
   private JobText() {}
 
   static String state(JobStatus job) {
@@ -189,6 +193,9 @@ public final class JobText {
     }
     if (job.hasQuery()) {
       table.row("stages", job.getQuery().getStagesDone() + " done");
+    }
+    if (job.getQuery().getStepwise()) {
+      table.row("memory", STEPWISE);
     }
     table.row("maps", job.getMapsDone() + " done");
     table.row("reducers", job.getReducersDone() + " of " + job.getReducers() + " done");

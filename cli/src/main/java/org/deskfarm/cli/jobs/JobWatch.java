@@ -15,6 +15,7 @@ public final class JobWatch implements Jobs.Watcher, AutoCloseable {
   private boolean outOfTouch;
   private boolean late;
   private boolean warned;
+  private boolean stepwise;
 
   public JobWatch(Terminal terminal) {
     this.terminal = terminal;
@@ -41,6 +42,10 @@ public final class JobWatch implements Jobs.Watcher, AutoCloseable {
       terminal.message("job " + job.getJob() + ": " + job.getWarning());
       warned = true;
     }
+    if (job.getQuery().getStepwise() && !stepwise) {
+      terminal.message("job " + job.getJob() + ": " + JobText.STEPWISE);
+    }
+    stepwise = job.getQuery().getStepwise();
     stalled = job.hasStall();
     awaitedPeers = absent;
     line.update(() -> JobText.progress(job));

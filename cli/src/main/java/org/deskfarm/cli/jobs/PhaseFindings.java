@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.LatePc;
+import org.deskfarm.format.wire.LostAttempt;
 import org.deskfarm.format.wire.PhaseTime;
 import org.deskfarm.format.wire.Repeat;
 import org.deskfarm.format.wire.SlotUse;
@@ -126,6 +127,16 @@ final class PhaseFindings {
 
   private static String why(LatePc pc, PhaseView phase) {
     PhaseTime time = phase.time();
+    LostAttempt lost = pc.getRedid();
+    if (redidAnothers(pc)) {
+      return "it did a task again that PC %s had begun %s before, and %s"
+          .formatted(
+              lost.getPeer(),
+              duration(lost.getMillis()),
+              lost.getDeparted()
+                  ? "lost by going away"
+                  : pc.getLastRepeat() == Repeat.AFTER_FAULT ? "failed at" : "was late with");
+    }
     return switch (pc.getReason()) {
       case SLOWER -> "it is slower";
       case MORE_WORK ->
@@ -143,6 +154,22 @@ final class PhaseFindings {
               ? "it took over a task that was late on another PC"
               : "it spent longer than others " + activity(pc.getMostWaited());
     };
+  }
+
+  /** Whether that is why it was late. */
+  static boolean redidAnothers(LatePc pc) {
+    return pc.hasRedid()
+        && !pc.getRedid().getPeer().equals(pc.getPeer())
+        && (pc.getReason() == LatePc.Reason.FAULT || pc.getReason() == LatePc.Reason.WAITING);
+  }
+
+  /** How long the phase waited at its end for a task whose PC had gone away. */
+  static long awaitedAbsentMillis(PhaseView phase) {
+    PhaseTime time = phase.time();
+    return time.getLastCount() == 0 || !time.getLast(0).getRedid().getDeparted()
+        ? 0
+        : Math.min(
+            time.getLast(0).getRedid().getMillis(), time.getLastMillis() - time.getHalfMillis());
   }
 
   private static boolean noticeable(double millis, PhaseView phase) {

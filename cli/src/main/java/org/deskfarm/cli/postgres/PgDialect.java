@@ -1,5 +1,7 @@
 package org.deskfarm.cli.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -37,6 +39,16 @@ record PgDialect(String text, Map<String, PlanExpression> parameters) {
               "(?i)(?<![.\\d][eE]?[+-]?)" + VALUE + "\\s*::\\s*numeric\\b(?!\\s*[(\\[])"),
           Pattern.compile("(?i)CAST\\s*\\(\\s*" + VALUE + "\\s+AS\\s+numeric\\s*\\)"));
 
+  /** ODBC can put a fraction or bytes into the statement so, and DuckDB would misread either. */
+  private static final Pattern UNTYPED =
+      Pattern.compile("'(?:-?\\d*\\.\\d+|\\\\x(?:\\p{XDigit}{2}){2,}+)'");
+
+  private static final Pattern BEFORE_OPERAND =
+      Pattern.compile("[=<>+*/%(-]|between|and|when|then|else");
+
+  /** The protocol's own have smaller numbers. */
+  private static final int FIRST_ADDED = 1 << 16;
+
   /** For a column. It has room for the product of two. */
   private static final String FINE_DECIMAL = "DECIMAL(38,12)";
 
@@ -50,7 +62,7 @@ record PgDialect(String text, Map<String, PlanExpression> parameters) {
     for (Pattern cast : NUMERIC_VALUES) {
       text = PgText.replace(text, cast, value -> "(" + number(value.group(1), parameters) + ")");
     }
-    return new PgDialect(withTypes(text), parameters);
+    return new PgDialect(withUntypedValues(withTypes(text), parameters), parameters);
   }
 
   private static String number(String written, Map<String, PlanExpression> parameters) {
@@ -87,6 +99,37 @@ record PgDialect(String text, Map<String, PlanExpression> parameters) {
           edited.append(word.equals("float") || divisor ? "DOUBLE" : FINE_DECIMAL);
           done = tokens.get(at).end();
         }
+      }
+    }
+    return edited.append(statement, done, statement.length()).toString();
+  }
+
+  /** Makes parameters of them, which take the types of their places. A PIVOT can have none. */
+  private static String withUntypedValues(
+      String statement, Map<String, PlanExpression> parameters) {
+    List<MatchResult> tokens = PgText.tokens(statement);
+    if (tokens.stream().anyMatch(each -> each.group().matches("(?i)(un)?pivot\\w*"))) {
+      return statement;
+    }
+    var edited = new StringBuilder();
+    // A column of the answer would be named after its parameter, but the first branch names it.
+    boolean combined = false;
+    int depth = 0;
+    int done = 0;
+    for (int at = 0; at < tokens.size(); at++) {
+      String token = tokens.get(at).group();
+      depth += token.equals("(") ? 1 : token.equals(")") ? -1 : 0;
+      String before = word(tokens, at - 1);
+      combined |= depth == 0 && before.matches("union|except|intersect");
+      if (UNTYPED.matcher(token).matches()
+          && (BEFORE_OPERAND.matcher(before).matches()
+              || (before.matches(",|select") && (depth > 0 || combined)))
+          && !word(tokens, at + 1).matches("(?s)[:'].*")) {
+        String name = Integer.toString(FIRST_ADDED + parameters.size());
+        byte[] value = token.substring(1, token.length() - 1).getBytes(UTF_8);
+        parameters.put(name, PgParameters.of(PgParameters.UNTYPED, false, value));
+        edited.append(statement, done, tokens.get(at).start()).append(" $" + name + " ");
+        done = tokens.get(at).end();
       }
     }
     return edited.append(statement, done, statement.length()).toString();

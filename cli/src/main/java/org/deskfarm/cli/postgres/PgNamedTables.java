@@ -17,6 +17,10 @@ import org.deskfarm.sql.plan.SqlPhrase;
 final class PgNamedTables {
   private static final Set<String> CLAUSES =
       Set.of("select", "from", "where", "on", "join", "group", "having", "order", "limit");
+  private static final Set<String> SET_OPERATIONS = Set.of("union", "except", "intersect");
+  private static final Set<String> EMPTY = Set.of("pg_index", "pg_constraint", "pg_publication");
+  private static final Pattern TOTAL =
+      Pattern.compile("count\\w*|min|max|sum|avg|\\w+_agg|bool_\\w+");
   private static final Set<String> UNSURE = Set.of("or", "case", "between");
   private static final Set<String> OUTER = Set.of("left", "right", "full", "anti");
   private static final Pattern READ =
@@ -26,8 +30,10 @@ final class PgNamedTables {
       "(?:CAST\\(|to_regclass\\(|[(, ]|AS \\w+|E?'[^']*'|\\d+|::\\w+|\\))++";
   private static final Pattern NAMING =
       Pattern.compile(
-          "(?i)(?:(\\w+)\\.)?(table_name|relname|oid|attrelid)(\\s*(?:=|LIKE|IN)\\s*%s(?:ESCAPE '.')?)"
+          "(?i)(?:(\\w+)\\.)?(table_name|relname|tablename|oid|attrelid)(\\s*(?:=|LIKE|IN)\\s*%s(?:ESCAPE '.')?)"
               .formatted(VALUE));
+
+  private static final Pattern BY_TABLES = Pattern.compile("(?i)(\\w+)\\.relname = tablename\\b");
 
   private final String select;
   private final String alias;
@@ -39,15 +45,45 @@ final class PgNamedTables {
 
   /** A condition on {@code oid} and {@code path}. No other table's columns bear on the answer. */
   static Optional<String> condition(String select) {
+    if (hasNoRows(SqlPhrase.of(select))) {
+      return Optional.of("false");
+    }
     List<String> aliases = READ.matcher(select).results().map(read -> "" + read.group(1)).toList();
     return aliases.size() != 1
         ? Optional.empty()
         : new PgNamedTables(select, aliases.getFirst()).inScopes(SqlPhrase.of(select)).findFirst();
   }
 
+  /** Drivers look for the columns of keys and indexes, which no table has. */
+  private static boolean hasNoRows(List<SqlPhrase> query) {
+    return SqlPhrase.split(query, SET_OPERATIONS).stream().allMatch(PgNamedTables::readsNothing);
+  }
+
+  private static boolean readsNothing(List<SqlPhrase> scope) {
+    List<String> words = scope.stream().map(SqlPhrase::word).toList();
+    if (words.contains("right")
+        || words.contains("full")
+        || words.contains("with")
+        || (!words.contains("group") && words.stream().anyMatch(TOTAL.asMatchPredicate()))) {
+      return false;
+    }
+    for (int at = 1; at < scope.size(); at++) {
+      boolean needed =
+          words.get(at - 1).equals("from")
+              || (words.get(at - 1).equals("join")
+                  && at > 1
+                  && !words.get(at - 2).matches("left|outer|anti"));
+      List<SqlPhrase> inside = scope.get(at).inside();
+      if (needed && (EMPTY.contains(words.get(at)) || (isQuery(inside) && hasNoRows(inside)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Only the SELECT that reads the columns counts, so no LIMIT or total lies between. */
   private Stream<String> inScopes(List<SqlPhrase> phrases) {
-    return SqlPhrase.split(phrases, Set.of("union", "except", "intersect")).stream()
+    return SqlPhrase.split(phrases, SET_OPERATIONS).stream()
         .flatMap(
             scope ->
                 reads(scope)
@@ -120,6 +156,11 @@ final class PgNamedTables {
       return Optional.empty();
     }
     String table = parts.group(1);
+    if (parts.group(2).equalsIgnoreCase("tablename")) {
+      // RPostgreSQL goes by way of pg_tables.
+      table =
+          BY_TABLES.matcher(select).results().map(each -> each.group(1)).findAny().orElse("none");
+    }
     boolean ofColumns =
         parts.group(2).matches("(?i)table_name|attrelid")
             ? table == null || table.matches("(?i)columns|pg_attribute|" + alias)

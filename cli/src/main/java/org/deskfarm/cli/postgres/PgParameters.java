@@ -1,6 +1,5 @@
 package org.deskfarm.cli.postgres;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.function.Predicate.not;
 
@@ -18,6 +17,7 @@ import java.time.DateTimeException;
 import java.time.LocalTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +77,9 @@ final class PgParameters {
           Pattern.DOTALL);
   private static final Pattern ESCAPED_BYTE = Pattern.compile("\\\\(\\\\|[0-3][0-7]{2})|[^\\\\]+");
 
-  /** So JDBC sends a date, with no type or the one that we have told it. DuckDB wants a time too. */
+  /**
+   * So JDBC sends a date, with no type or the one that we have told it. DuckDB wants a time too.
+   */
   static final String ZONED_DATE = "(\\d{4}-\\d\\d-\\d\\d) ([+-]\\d\\d(?::\\d\\d){0,2})";
 
   private static final Pattern ONLY_ZONED_DATE = Pattern.compile("\\A" + ZONED_DATE + "\\z");
@@ -170,7 +172,10 @@ final class PgParameters {
     }
     String text = binary ? spelled(type, value) : spelled(type, PgMessage.decode(value));
     return typed(
-        type, oid == PgType.TEXT.oid ? ONLY_ZONED_DATE.matcher(text).replaceFirst("$1 00:00:00$2") : text);
+        type,
+        oid == PgType.TEXT.oid
+            ? ONLY_ZONED_DATE.matcher(text).replaceFirst("$1 00:00:00$2")
+            : text);
   }
 
   private static JsonElement typed(PgType type, String text) {

@@ -1,6 +1,5 @@
 package org.deskfarm.cli.postgres;
 
-import org.deskfarm.format.wire.OpenedFiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +15,7 @@ import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.query.SqlText;
@@ -148,7 +148,8 @@ final class PgTables {
     OpenedFiles opened = names.outline(entry.getPath());
     // What is named like a partition may have a declared table below it.
     boolean holdsTables =
-        entry.getFolder() && opened.getFilesList().stream().anyMatch(file -> file.getManifest().hasTable());
+        entry.getFolder()
+            && opened.getFilesList().stream().anyMatch(file -> file.getManifest().hasTable());
     return new Known(version, !holdsTables && hasRows(opened), holdsTables, List.of());
   }
 
@@ -156,7 +157,8 @@ final class PgTables {
     try {
       return InputFiles.of(opened).files().stream()
           .map(NamedFile::getManifest)
-          .anyMatch(each -> !each.getColumns().isEmpty() || each.getReading().getColumnsCount() > 0);
+          .anyMatch(
+              each -> !each.getColumns().isEmpty() || each.getReading().getColumnsCount() > 0);
     } catch (NotATable e) {
       return false;
     }

@@ -27,6 +27,7 @@ let told = null;
 let obstacles = [];
 let doubts = [];
 let seesAll = true;
+let present = new Set();
 
 async function read(name, seconds = 30) {
   const response = await fetch(name, {signal: AbortSignal.timeout(1000 * seconds)}).catch(error => {
@@ -78,6 +79,7 @@ async function readOffice() {
   const members = office.peers.filter(peer => !peer.removed);
   const inState = state => members.filter(peer => peer.state === state);
   const here = inState('present');
+  present = new Set(here.map(peer => peer.name));
   const uncallable = inState('uncallable').length;
   const removed = office.peers.length - members.length;
   ({obstacles, doubts} = prospects(here.filter(peer => !peer.draining), office));
@@ -144,7 +146,7 @@ function showQuarantine(peers) {
   }));
 }
 
-const chosenJob = () => jobs.find(job => job.id === picked) ?? jobs[0];
+const chosenJob = () => picked ? jobs.find(job => job.id === picked) : jobs[0];
 
 const isQuery = job => 'stages' in job;
 
@@ -182,7 +184,10 @@ function rowOf(job) {
 
 /** A printed answer has no path, and the leader withholds a private one. */
 function outputOf(job) {
-  const written = job.state === 'committed' ? `: ${count(job.output_records, 'record')}, ${bytes(job.output_bytes)}` : '';
+  const amount = 'changed_rows' in job
+    ? `${count(job.changed_rows, 'row')} changed`
+    : `${count(job.output_records, 'record')}, ${bytes(job.output_bytes)}`;
+  const written = job.state === 'committed' ? `: ${amount}` : '';
   return `Output ${job.output || (isQuery(job) ? 'printed or private' : 'private')}${written}`;
 }
 
@@ -195,7 +200,13 @@ function showJobs() {
     focused?.focus({preventScroll: true});
   }
   const job = chosenJob();
-  if (!job) return;
+  if (!job) {
+    if (!picked) return;
+    write(byId('chosen'), `Task timeline · job ${picked}`);
+    fill(byId('story'), element('p', 'warn', `Job ${picked} is not among the jobs that the coordinator remembers.`));
+    showTimeline(picked, []);
+    return;
+  }
   write(byId('chosen'), `Task timeline · job ${job.id}, ${nameOf(job)}`);
   const submitted = new Date(job.submitted);
   const ended = unfinished(job) ? '' : `, ${job.state} ${new Date(+submitted + 1000 * job.seconds).toLocaleString()}`;
@@ -285,7 +296,8 @@ async function readData() {
     ...[[data.unprotected, 'Short of a copy or parity: '], [data.inOneSite, 'In one site only: ']]
       .filter(([chunks]) => chunks > 0)
       .map(([chunks, words]) => element('p', 'advice', element('b', '', words), count(chunks, 'chunk'))),
-    ...advise('Bring back PCs ', data.awaitedHolders),
+    // The count of copies may be older than the list of PCs.
+    ...advise('Bring back PCs ', Object.fromEntries(Object.entries(data.awaitedHolders).filter(([name]) => !present.has(escaped(name))))),
     ...advise('Keep on PCs ', data.soleHolders));
 }
 

@@ -3,6 +3,7 @@ package org.deskfarm.cli.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
+import java.util.List;
 import org.deskfarm.core.jobs.state.StageFigures;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -35,6 +36,25 @@ final class PhaseFindingsTest {
     last.getLongestBuilder().setNumber(4).setMillis(9_500);
 
     assertThat(text(maps)).contains("went on for 9.0 s", "PC pc7 was last", "map 4 took 9.5 s");
+  }
+
+  @Test
+  void aTaskThatWasRedoneIsLaidToThePcThatLostIt() {
+    PhaseTime.Builder maps = phase(Phase.MAP_PHASE, 2).setHalfMillis(1_000);
+    LatePc.Builder last = maps.addLastBuilder().setPeer("pc7").setReason(LatePc.Reason.FAULT);
+    last.getRedidBuilder().setPeer("pc2").setDeparted(true).setMillis(8_000);
+
+    assertThat(new Explanation(job(maps)).toString())
+        .contains("fault, on PC pc2", "that PC pc2 had begun 8.0 s before", "about 8.0 s lost");
+  }
+
+  @Test
+  void aQueryThatStartedAgainSaysSo() {
+    JobStatus.Builder query = JobStatus.newBuilder();
+    query.getQueryBuilder().setStepwise(true);
+
+    assertThat(List.of(Findings.of(query.build()).toString(), JobText.details(query.build())))
+        .allSatisfy(text -> assertThat(text).contains("started again stepwise", "--memory"));
   }
 
   @Test

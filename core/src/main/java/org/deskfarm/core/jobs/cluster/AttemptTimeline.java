@@ -42,10 +42,16 @@ public final class AttemptTimeline {
       ended.removeFirst();
     }
     ended.addLast(entry(attempt, attempt.reported ? Span.Outcome.FINISHED : attempt.setback));
-    if (!attempt.reported && attempt.setback != Span.Outcome.DROPPED) {
-      times.repeats(attempt.job).note(attempt.task, Repeat.AFTER_FAULT);
-    } else if (!attempt.reported && attempt.stage == Stage.COMPUTING) {
-      times.repeats(attempt.job).note(attempt.task, Repeat.AFTER_DELAY);
+    boolean dropped = attempt.setback == Span.Outcome.DROPPED;
+    if (!attempt.reported && (!dropped || attempt.stage == Stage.COMPUTING)) {
+      times
+          .repeats(attempt.job)
+          .note(
+              attempt.task,
+              dropped ? Repeat.AFTER_DELAY : Repeat.AFTER_FAULT,
+              attempt.worker.name(),
+              attempt.setback == Span.Outcome.DEPARTED,
+              attempt.startedAt);
     }
   }
 

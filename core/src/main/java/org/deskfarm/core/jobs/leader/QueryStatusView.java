@@ -14,10 +14,13 @@ import org.deskfarm.format.wire.JobStatus;
 /** A running query's status: what the log says of its ended stages, with those that run. */
 final class QueryStatusView {
   /** By query. While lost work is done again, its progress stays where it was last shown. */
-  private final Map<Long, Double> shown = new HashMap<>();
+  private final Map<Run, Double> shown = new HashMap<>();
+
+  /** A query that starts again stepwise keeps nothing of its first run. */
+  private record Run(long query, boolean stepwise) {}
 
   void retain(LongPredicate running) {
-    shown.keySet().removeIf(query -> !running.test(query));
+    shown.keySet().removeIf(run -> !running.test(run.query));
   }
 
   JobStatus.Builder of(
@@ -41,7 +44,12 @@ final class QueryStatusView {
     }
     // One more stage is always taken to be ahead, so no stage's start sets the progress back.
     double progress = (done + running) / (done + (last ? 0 : running) + 1);
+    var run = new Run(query.id(), status.getQuery().getStepwise());
+    if (run.stepwise && !last) {
+      // It has many small stages, whose number goes with that of its plan's steps.
+      progress = (done + running) / Math.hypot(done + running + 1, query.plan().getNodesCount());
+    }
     return status.setProgress(
-        query.plan().hasUnplanned() ? 0 : shown.merge(query.id(), progress, Math::max));
+        query.plan().hasUnplanned() ? 0 : shown.merge(run, progress, Math::max));
   }
 }

@@ -119,7 +119,15 @@ final class AttemptOrders {
 
   private Repeat repeat(Attempt attempt) {
     boolean hasRival = planner.claims.contested(attempt.task);
-    return context.times.repeats(job.id()).of(attempt.task, attempt.replaces != 0, hasRival);
+    return context
+        .times
+        .repeats(job.id())
+        .begin(
+            attempt.task,
+            attempt.replaces != 0,
+            hasRival,
+            attempt.worker.name(),
+            attempt.startedAt);
   }
 
   private List<Long> input(TaskName map) {

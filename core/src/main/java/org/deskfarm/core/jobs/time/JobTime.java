@@ -17,6 +17,10 @@ import org.deskfarm.format.wire.SlotUse;
 
 /** One running job's accounts under one leader. Times count from the job's submit. */
 public final class JobTime {
+  private static final List<Phase> PHASES =
+      List.of(Phase.SAMPLE_PHASE, Phase.MAP_PHASE, Phase.REDUCE_PHASE);
+
+  final Repeats repeats = new Repeats();
   private final Map<Phase, Map<String, PcRow>> rows = new EnumMap<>(Phase.class);
 
   /** The tables of finished phases, for as long as no PC adds to them. */
@@ -24,8 +28,20 @@ public final class JobTime {
 
   private final Set<Phase> ended = EnumSet.noneOf(Phase.class);
 
-  public void heard(String peer, Report report, PcTime account, long now) {
+  /** When each finished phase was first seen to be so. A beaten attempt may run on after that. */
+  private final Map<Phase, Long> overBy = new EnumMap<>(Phase.class);
 
+  void watch(Predicate<Phase> finished, long now) {
+    for (Phase phase : PHASES) {
+      if (finished.test(phase)) {
+        overBy.putIfAbsent(phase, now);
+      } else {
+        overBy.remove(phase);
+      }
+    }
+  }
+
+  public void heard(String peer, Report report, PcTime account, long now) {
     Map<String, PcRow> phase = rows.computeIfAbsent(account.getPhase(), _ -> new LinkedHashMap<>());
     PcRow row = phase.get(peer);
     long absent = row == null ? 0 : absentMillis(row.latest());
@@ -54,7 +70,8 @@ public final class JobTime {
     List<PhaseTime> phases = new ArrayList<>();
     // PCs forget a job when it fails, so what came before a retry is not in their accounts.
     long earliest = logged.getRetries() > 0 ? now : logged.getAfterMillis();
-    for (Phase phase : List.of(Phase.SAMPLE_PHASE, Phase.MAP_PHASE, Phase.REDUCE_PHASE)) {
+    watch(finished, now);
+    for (Phase phase : PHASES) {
       PhaseTime table =
           logged.getPhasesList().stream()
               .filter(each -> each.getPhase() == phase)
@@ -65,10 +82,11 @@ public final class JobTime {
         table = settled.get(phase);
       } else if (heard != null
           && (table == null || !table.getFinished() || hasMore(heard, table))) {
-        table =
-            PhaseTable.of(heard.values(), earliest, finished.test(phase), present, now)
-                .setPhase(phase)
-                .build();
+        long latest = overBy.getOrDefault(phase, now);
+        PhaseTime.Builder made =
+            PhaseTable.of(heard.values(), earliest, finished.test(phase), present, latest);
+        made.getLastBuilderList().forEach(pc -> repeats.explain(phase, pc));
+        table = made.setPhase(phase).build();
       }
       if (table != null) {
         phases.add(table);

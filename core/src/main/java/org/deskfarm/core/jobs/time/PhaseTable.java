@@ -24,23 +24,24 @@ final class PhaseTable {
    * The rows must not be empty.
    *
    * @param earliest when the phase could first have begun
+   * @param latest when it was over at the latest, or now
    */
   static PhaseTime.Builder of(
       Collection<PcRow> rows,
       long earliest,
       boolean finished,
       Predicate<String> present,
-      long now) {
+      long latest) {
     long start = Math.max(0, rows.stream().mapToLong(PcRow::beganAt).reduce(earliest, Math::min));
     long end =
         !finished
-            ? now
+            ? latest
             : rows.stream()
                 .filter(row -> row.latest().hasFinishedAgo())
                 .mapToLong(PcRow::finishedAt)
                 .max()
-                .orElse(now);
-    long last = Math.max(start, end);
+                .orElse(latest);
+    long last = Math.max(start, Math.min(end, latest));
     List<Part> parts = rows.stream().map(row -> part(row, start, last, finished, present)).toList();
     long[] ends =
         parts.stream().filter(PhaseTable::finishes).mapToLong(Part::end).sorted().toArray();

@@ -29,7 +29,6 @@ public final class Timekeeper {
     final LoggedJob job;
     final long submittedAt;
     final JobTime time = new JobTime();
-    final Repeats repeats = new Repeats();
     List<PhaseTime> shown = List.of();
     long shownUntil = Long.MIN_VALUE;
     long dueAt;
@@ -70,7 +69,7 @@ public final class Timekeeper {
 
   public Repeats repeats(long job) {
     Entry entry = entries.get(job);
-    return entry == null ? new Repeats() : entry.repeats;
+    return entry == null ? new Repeats() : entry.time.repeats;
   }
 
   public void reported(String peer, Report report) {
@@ -78,7 +77,9 @@ public final class Timekeeper {
       PcTime account = report.getTimes(i);
       Entry entry = entries.get(account.getJob());
       if (entry != null) {
-        entry.time.heard(peer, report, account, loop.now() - entry.submittedAt);
+        long now = loop.now() - entry.submittedAt;
+        entry.time.watch(phase -> finished(entry.job, phase), now);
+        entry.time.heard(peer, report, account, now);
       }
     }
   }

@@ -212,6 +212,10 @@ public final class Reads {
         if (spot.path().equals(Paths.ROOT) && latest != null) {
           entry.getNamingBuilder().setSerial(latest.getSerial());
         }
+        FolderSnapshots.Kept snapshot = names.snapshots.holding(spot.path());
+        if (snapshot != null && entry.getFolder() && !entry.getClosed()) {
+          entry.setStart(snapshot.fact().getEntry().getVersion());
+        }
         named.add((entry.getFolder() ? entry.clearSize() : entry).build());
       }
       return listing(named.size(), named::get);

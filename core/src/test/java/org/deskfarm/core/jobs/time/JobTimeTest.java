@@ -48,6 +48,18 @@ class JobTimeTest {
     assertThat(maps().getLastMillis()).isEqualTo(5_000);
   }
 
+  @Test
+  void aBeatenAttemptThatIsStoppedLateMakesNoTail() {
+    hear("a", done(9_900), 9_900);
+    assertThat(maps().getLastMillis()).isEqualTo(9_900);
+
+    hear("starved", done(16_000).setTasks(0), 16_000);
+
+    assertThat(time.phases(JobFigures.getDefaultInstance(), _ -> true, _ -> true, 17_000))
+        .extracting(PhaseTime::getLastMillis)
+        .containsExactly(10_000L);
+  }
+
   private void hear(String peer, PcTime.Builder account, long now) {
     time.heard(peer, Report.getDefaultInstance(), account.build(), now);
   }

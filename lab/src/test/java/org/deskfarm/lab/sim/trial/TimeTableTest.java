@@ -94,6 +94,25 @@ class TimeTableTest {
   }
 
   @EverySeed
+  void thePcThatLostTheTaskIsNamedWithTheTimeThatItCost(long seed) {
+    var scene = new Scene(seed, 6);
+    long job = scene.submit(scene.generator(20_000, 6));
+    scene.office.runFor(9_000);
+    Pc gone = scene.awaitAttempt(attempt -> !attempt.pc.equals(scene.office.leader())).pc;
+    gone.crash();
+
+    LatePc last =
+        maps(scene.awaitCommit(job)).getLastList().stream()
+            .filter(pc -> pc.getReason() == Reason.FAULT)
+            .findAny()
+            .orElseThrow();
+
+    assertThat(last.getRedid().getPeer()).isEqualTo(gone.name());
+    assertThat(last.getRedid().getDeparted()).isTrue();
+    assertThat(last.getRedid().getMillis()).isBetween(8_000L, last.getFinishedMillis());
+  }
+
+  @EverySeed
   void aJobBehindAnotherWaitsForOtherJobsAndNotForTheLeader(long seed) {
     var scene = new Scene(seed, 3);
     scene.submit(scene.generator(10_000, 3).setPriority(1));
