@@ -112,6 +112,9 @@ record PgDialect(String text, Map<String, PlanExpression> parameters) {
       return statement;
     }
     var edited = new StringBuilder();
+    boolean mixesRows =
+        tokens.stream().anyMatch(each -> each.group().equalsIgnoreCase("values"))
+            && tokens.stream().anyMatch(each -> UNTYPED.matcher(each.group()).matches());
     // A column of the answer would be named after its parameter, but the first branch names it.
     boolean combined = false;
     int depth = 0;
@@ -121,7 +124,9 @@ record PgDialect(String text, Map<String, PlanExpression> parameters) {
       depth += token.equals("(") ? 1 : token.equals(")") ? -1 : 0;
       String before = word(tokens, at - 1);
       combined |= depth == 0 && before.matches("union|except|intersect");
-      if (UNTYPED.matcher(token).matches()
+      // A whole number is read right as text, and long lists of codes shouldn't cost trials.
+      boolean whole = token.matches("'-?\\d+'") && (mixesRows || before.matches("[+*/%-]"));
+      if ((whole || UNTYPED.matcher(token).matches())
           && (BEFORE_OPERAND.matcher(before).matches()
               || (before.matches(",|select") && (depth > 0 || combined)))
           && !word(tokens, at + 1).matches("(?s)[:'].*")) {
