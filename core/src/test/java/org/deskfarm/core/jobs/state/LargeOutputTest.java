@@ -46,7 +46,7 @@ class LargeOutputTest extends OnAJobLog {
     orderCommit(job.id());
 
     assertThat(weight).isGreaterThan(catalogue.footprint() - before);
-    assertThat(weight).isGreaterThan(Footprint.ofFiles(TASKS * NAMES.size(), 0));
+    assertThat(weight).isGreaterThan(Footprint.ofFiles((long) TASKS * NAMES.size(), 0));
   }
 
   @Test

@@ -6,7 +6,6 @@ import static org.deskfarm.core.store.leader.FakeOffice.CHUNK_BYTES;
 
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.leader.FakeOffice;
@@ -20,13 +19,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Seven desktops on one floor, and four peers with large disks that fail together. */
 class SpreadTest {
   enum Shared {
-    MACHINE(PeerInfo::getMachine),
-    SWITCH(PeerInfo::getSwitchName);
+    MACHINE,
+    SWITCH;
 
-    private final Function<PeerInfo, String> place;
-
-    Shared(Function<PeerInfo, String> place) {
-      this.place = place;
+    String placeOf(PeerInfo peer) {
+      return this == MACHINE ? peer.getMachine() : peer.getSwitchName();
     }
   }
 
@@ -126,7 +123,7 @@ class SpreadTest {
   }
 
   private long places(long id, Shared shared) {
-    return office.holders(id).stream().map(pc -> shared.place.apply(pc.info)).distinct().count();
+    return office.holders(id).stream().map(pc -> shared.placeOf(pc.info)).distinct().count();
   }
 
   private void addDesktops() {
