@@ -36,7 +36,7 @@ Arrays that overlap are sent as one span of memory. Sending each view's base wou
 pandas' arrays are left apart, since pandas shares memory between frames that must not see each other's writes.
 A call with overlapping arrays, or that asks for subclasses, is pickled again on the client.
 
-**Still apart:** views of arrays of objects, masked arrays and a dict's views. `PythonIT` has these as a known bug.
+**Still apart:** views of arrays of objects, masked arrays and a dict's views. `PythonIT` has these as a known bug. A recursive numba function of an own module fails, as it did in 0.6.0, probably since numba looks for that module by name.
 
 ## Results
 

@@ -4,6 +4,8 @@ cloudpickle would sort their attributes, drop their slots and what they repeat o
 """
 
 import abc
+import datetime
+import decimal
 import enum
 import types
 from typing import Any
@@ -13,13 +15,15 @@ from ._own_modules import is_own_class
 
 _AT_CREATION = ("__module__", "__slots__", "__orig_bases__")
 _OF_THE_INTERPRETER = ("_abc_impl", "__annotate_func__")
+_MEMBER_BASES = (object, int, float, complex, str, bytes, tuple, frozenset, decimal.Decimal,
+                 datetime.date, datetime.datetime, datetime.time, datetime.timedelta)
 
 
 def can_reduce(kind: Any) -> bool:
-    """A TypedDict is made only by its own syntax, and so is a member of an Enum of dates."""
+    """A TypedDict is made only by its own syntax, and so is a member of an Enum of lists."""
     if not is_own_class(kind) or type(kind).__name__ == "_TypedDictMeta":
         return False
-    return not issubclass(kind, enum.Enum) or _native_base(kind) in (object, int, float, complex, str, bytes, tuple)
+    return not issubclass(kind, enum.Enum) or _native_base(kind) in _MEMBER_BASES
 
 
 def is_member(value: object) -> bool:
@@ -50,7 +54,9 @@ def reduce(kind: Any, made: list[type], with_subclasses: bool) -> tuple[Any, ...
 
 def reduce_member(member: Any) -> tuple[Any, ...]:
     base = _native_base(type(member))
-    arguments = () if base is object else base.__getnewargs__(member)
+    arguments = ()
+    if base is not object:
+        arguments = base.__getnewargs__(member) if hasattr(base, "__getnewargs__") else base.__reduce__(member)[1]
     return (_rebuilding.new_member, (type(member), base, arguments, member._name_), vars(member).copy(),
             None, None, _rebuilding.fill_member)
 

@@ -11,6 +11,7 @@ import decimal
 import enum
 import fractions
 import functools
+import reprlib
 import types
 from collections.abc import Iterable
 from contextlib import suppress
@@ -121,6 +122,7 @@ class _Fields(_Attributes):
         except TypeError:
             return 0
 
+    @reprlib.recursive_repr()
     def __repr__(self) -> str:
         return type(self).__name__ + repr(types.SimpleNamespace(**vars(self))).removeprefix("namespace")
 

@@ -241,6 +241,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif _is_own_dispatcher(value):
             registry = dict(value.registry)
             return functools.singledispatch, (value.__wrapped__,), registry, None, None, _rebuilding.register
+        elif type(value) is getattr(sys.modules.get("numba.core.serialize"), "_CustomPickled", None):
+            # numba would pickle a compiled function by itself, with its own copy of every variable.
+            return type(value), (value.ctor, value.states)
         elif _views.is_array(value):
             common.arrays[id(value)] = value
             if id(value) in common.views:

@@ -8,6 +8,7 @@ import pickle
 import subprocess
 import sys
 import time
+import types
 import unittest.mock
 import venv
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +18,7 @@ from pathlib import Path
 from random import Random, getrandbits
 from typing import Any
 
+import cloudpickle  # type: ignore[import]
 import deskfarm  # type: ignore[import]
 import numpy  # type: ignore[import]
 import pandas  # type: ignore[import]
@@ -123,6 +125,24 @@ class Map(unittest.TestCase):
 
         self.assertEqual(farm.map(apply, [lambda: LOADING, lambda: table["rate"], lambda: ways(80)]), [5, 5, ways(80)])
 
+    def test_so_has_a_function_that_numba_compiles(self) -> None:
+        @dataclasses.dataclass
+        class CustomPickled:
+            """As numba's, which these tests lack."""
+
+            ctor: None
+            states: Any
+
+            def __reduce__(self) -> Any:
+                return pickle.loads, (cloudpickle.dumps(types.SimpleNamespace(**vars(self))),)
+
+        script: dict[str, Any] = {"__name__": "__main__", "RATE": 0}
+        exec("def stress(rate):\n global RATE\n RATE = rate\n return compiled.states()", script)
+        script["compiled"] = CustomPickled(None, eval("lambda: RATE", script))
+        numba = {"numba.core.serialize": unittest.mock.Mock(_CustomPickled=CustomPickled)}
+        with unittest.mock.patch.dict(sys.modules, numba):
+            self.assertEqual(farm.map(script["stress"], [1, 2]), [1, 2])
+
     def test_decimals_are_rounded_as_the_caller_rounds_them(self) -> None:
         with localcontext() as context:
             context.rounding = ROUND_HALF_UP
@@ -228,7 +248,7 @@ class UnfitPcs(unittest.TestCase):
 
     def test_a_function_can_use_the_pcs_own_cloudpickle(self) -> None:
         def doubled(n: int) -> object:
-            from cloudpickle import dumps  # type: ignore[import]
+            from cloudpickle import dumps
             return pickle.loads(dumps(lambda: 2 * n))()
 
         self.assertEqual(farm.map(doubled, [1, 2]), [2, 4])

@@ -55,10 +55,11 @@ class Line#(enum.Enum):
     def __init__(self, code, letter): self.letter = letter
 class Cover#(enum.IntFlag): FIRE = 1; FLOOD = 2
 class Tag#(str, enum.Enum): A = "a"
+class Close#(datetime.date, enum.Enum): Q4 = 2024, 12, 31
 rates# = {Line#.HOME: 2}
 def step(n):
     return (list(Line#.__members__), Line#.CAR.letter, rates#[Line#((2, "h"))], repr(Cover#(n % 4) | Cover#.FIRE),
-            Tag#("a") is Tag#.A, Tag#.A.upper(), Tag#.A.value)
+            Tag#("a") is Tag#.A, Tag#.A.upper(), Tag#.A.value, Close#.Q4.isoformat())
 """, """
 def open#():
     reserve = 1000
