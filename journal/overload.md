@@ -50,6 +50,14 @@ There is no sweep to catch an event that was missed. The check before each rerun
 
 With 4,000 outputs lost, 100 quiet ticks ask the store nothing. Nor do 20 departures of a peer whose runs another serves.
 
+Reruns that fetch or store take no slot, and only a slow leader had held them back. On 200 modelled PCs, of which a floor went dark with 13,600 outputs:
+
+| | Seconds | The leader's thread, while maps ran again | Reruns under way on each PC |
+|---|---|---|---|
+| 0.6.0 | 161 | 91 to 100% | 17 to 29 |
+| With the losses indexed | 162 | 37 to 57% | 37 to 81 |
+| And 16 for each slot at most | 160 | 25 to 28% | 16 |
+
 ## Backlogs
 
 | Option | Verdict |

@@ -13,6 +13,8 @@ import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.JobFigures;
@@ -77,6 +79,46 @@ class NightTest {
     assertThat(night.committed()).isTrue();
     assertThat(night.job().getFigures().getDepartedAttempts()).isPositive();
     assertThat(night.seconds() / night.rooflineSeconds()).isBetween(1.0, 3.0);
+  }
+
+  @Test
+  void aDarkFloorsRerunsDoNotPileUpOnThePcsThatAreLeft() {
+    var hardware =
+        new Hardware(
+            40,
+            new Processor(1, 1, 0),
+            100_000_000_000L,
+            25_000_000,
+            1_000_000_000,
+            20_000_000_000L);
+    var job = new Scenario.Job(120_000_000_000L, 1, Scenario.Start.COLD, 4_000, 80);
+    Evening calm = evening(40, 0, 0).calm();
+    List<Evening.Change> changes = new ArrayList<>(calm.changes());
+    IntStream.range(0, 20)
+        .forEach(
+            pc ->
+                changes.add(
+                    new Evening.Change(Evening.JOB_START + 62_000, 2 * pc, Trace.Event.SLEEP)));
+    List<String> lines = new ArrayList<>();
+
+    NightReport night =
+        Night.play(
+            scenario(hardware, job, 100),
+            new Evening(0, calm.holders(), changes, List.of()),
+            null,
+            0,
+            lines::add);
+
+    assertThat(night.committed()).isTrue();
+    assertThat(night.job().getFigures().getFinishedMapsRerun()).isGreaterThan(1_000);
+    Matcher counts =
+        Pattern.compile(" 20 PCs.* (\\d+) fetch.* (\\d+) store").matcher(String.join("\n", lines));
+    assertThat(
+            counts
+                .results()
+                .map(each -> Integer.parseInt(each.group(1)) + Integer.parseInt(each.group(2))))
+        .isNotEmpty()
+        .allMatch(underWay -> underWay <= 20 * 20);
   }
 
   @Test
