@@ -54,10 +54,11 @@ final class PiecePlaces {
             piece.getSection(), _ -> ByteBuffer.allocate(BLOCK_BYTES).position(LINK_BYTES));
     synchronized (tail) {
       if (!tail.hasRemaining()) {
-        Extent block = blocks.append(piece.getSection(), ByteBuffer.wrap(tail.array()));
-        int checksum = checksum(tail.array());
+        byte[] bytes = new byte[BLOCK_BYTES];
+        tail.get(0, bytes);
+        Extent block = blocks.append(piece.getSection(), ByteBuffer.wrap(bytes));
         tail.clear().putInt(number(block.getFile())).putLong(block.getPosition());
-        tail.putInt(BLOCK_BYTES).putInt(checksum);
+        tail.putInt(BLOCK_BYTES).putInt(checksum(bytes));
       }
       tail.putLong(piece.getDigest()).putLong(piece.getObject());
       tail.putInt(file).putLong(piece.getPosition()).putLong(piece.getLength());
@@ -72,11 +73,13 @@ final class PiecePlaces {
     Map<Long, Extent> latest = new HashMap<>();
     ByteBuffer tail = tails.get(section);
     if (tail != null) {
-      ByteBuffer block;
+      byte[] bytes = new byte[BLOCK_BYTES];
+      int filled;
       synchronized (tail) {
-        block = ByteBuffer.wrap(tail.array().clone(), 0, tail.position());
+        tail.get(0, bytes);
+        filled = tail.position();
       }
-      readBack(section, block, latest);
+      readBack(section, bytes, filled, latest);
     }
     Map<String, Boolean> exists = new HashMap<>();
     List<Extent> pieces = new ArrayList<>(digests.length);
@@ -95,7 +98,8 @@ final class PiecePlaces {
     tails.keySet().retainAll(sections);
   }
 
-  private void readBack(int section, ByteBuffer block, Map<Long, Extent> latest) {
+  private void readBack(int section, byte[] bytes, int filled, Map<Long, Extent> latest) {
+    ByteBuffer block = ByteBuffer.wrap(bytes, 0, filled);
     while (true) {
       for (int at = block.limit() - PLACE_BYTES; at >= LINK_BYTES; at -= PLACE_BYTES) {
         long digest = block.position(at).getLong();
@@ -110,11 +114,11 @@ final class PiecePlaces {
       // Not a channel, which would fail for a thread that has been interrupted.
       try (var earlier = new RandomAccessFile(file(file), "r")) {
         earlier.seek(position);
-        earlier.readFully(block.array());
+        earlier.readFully(bytes);
       } catch (IOException gone) {
         return;
       }
-      if (checksum(block.array()) != checksum) {
+      if (checksum(bytes) != checksum) {
         return;
       }
     }
