@@ -33,6 +33,8 @@ public record Loading(
           .build();
 
   /**
+   * A row of the list.
+   *
    * @param place from 1
    * @param earlier the number of the file that it replaces, or 0
    */

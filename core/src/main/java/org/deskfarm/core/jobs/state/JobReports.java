@@ -28,7 +28,8 @@ record JobReports(JobTable table) implements EndedJobs {
 
   /** What tasks say may quote their records, and no purge would reach it in a backup. */
   private static JobImage withoutMessages(JobImage.Builder job) {
-    JobStatus.Builder status = job.getStatusBuilder().clearRetryUntilMillis().clearReuseNote();
+    JobStatus.Builder status = job.getStatusBuilder().clearRetryUntilMillis();
+    status.setReuseNote(status.getReuseNote().split(KeptWork.QUOTE, 2)[0]);
     if (status.getState() == JobState.FAILED) {
       status.setFailure("its messages were not backed up");
     }

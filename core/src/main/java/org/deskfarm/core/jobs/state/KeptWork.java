@@ -46,6 +46,9 @@ import org.jspecify.annotations.Nullable;
  * <p>For any other job it does nothing.
  */
 public final class KeptWork {
+  /** In a note, what follows this is a task's own words. */
+  static final String QUOTE = " Without it: ";
+
   /** In place of an attempt's id, for the winner that stands for the base. */
   public static final long BASE = -1;
 
@@ -285,7 +288,8 @@ public final class KeptWork {
           verdict.getHermeticFailure().isEmpty()
               ? verdict.getDifferingFile() + " gave other records when it was mapped again"
               : "the map needs a file or server outside the job, which may have changed, so ship"
-                  + " that with --files. Without it: "
+                  + " that with --files."
+                  + QUOTE
                   + verdict.getHermeticFailure());
     }
     return verdict.getDifferingFile().isEmpty();
