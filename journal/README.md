@@ -288,3 +288,5 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [Unknown is not clear](sources-of-rows.md)
 - [Tokens in a table's version](statement-tokens.md)
 - [Users' text among ours](users-text.md)
+- [What drivers are told, and what their values mean](drivers-promises.md)
+- [Reports that name the right cause](truthful-reports.md)
