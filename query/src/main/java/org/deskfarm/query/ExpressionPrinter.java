@@ -2,6 +2,7 @@ package org.deskfarm.query;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.deskfarm.format.WorkBudget;
@@ -39,18 +40,23 @@ public final class ExpressionPrinter {
   private static String print(PlanExpression expression, boolean subqueries) {
     Form form = expression.getForm();
     List<PlanExpression> parts = expression.getArgumentsList();
-    if (subqueries && (form == Form.IN || form == Form.NOT_IN) && isLongList(parts)) {
-      String values =
-          parts.stream().skip(1).map(PlanExpression::getConstant).collect(joining(SEPARATOR));
-      String each = "unnest(string_split(%s, '%s'))".formatted(SqlText.literal(values), SEPARATOR);
-      return "(%s%s IN (SELECT %s))"
-          .formatted(
-              print(parts.getFirst()),
-              form == Form.IN ? "" : " NOT",
-              cast(each, parts.getFirst().getType()));
+    if (subqueries
+        && (form == Form.IN || form == Form.NOT_IN)
+        && isLongList(parts)
+        && !callsError(parts.getFirst())) {
+      return inLongList(parts, form == Form.NOT_IN);
+    } else if (form == Form.STEPS) {
+      return steps(parts);
     }
     boolean inside = subqueries && form != Form.LAMBDA && form != Form.TRY;
-    List<String> arguments = parts.stream().map(each -> print(each, inside)).toList();
+    List<String> arguments = new ArrayList<>();
+    for (PlanExpression each : parts) {
+      arguments.add(print(each, inside));
+    }
+    return print(expression, arguments);
+  }
+
+  private static String print(PlanExpression expression, List<String> arguments) {
     return switch (expression.getKindCase()) {
       case COLUMN -> name(expression.getColumn());
       case CONSTANT -> cast(SqlText.literal(expression.getConstant()), expression.getType());
@@ -59,6 +65,39 @@ public final class ExpressionPrinter {
       case FORM -> form(expression, arguments);
       case KIND_NOT_SET -> throw new IllegalArgumentException("an expression of no known kind");
     };
+  }
+
+  private static String steps(List<PlanExpression> steps) {
+    String last = "";
+    for (PlanExpression step : steps) {
+      List<String> arguments = new ArrayList<>();
+      for (PlanExpression each : step.getArgumentsList()) {
+        arguments.add(each.getForm() == Form.LAST_STEP ? last : printInline(each));
+      }
+      last = print(step, arguments);
+    }
+    return last;
+  }
+
+  private static String inLongList(List<PlanExpression> parts, boolean negated) {
+    PlanExpression sought = parts.getFirst();
+    String values =
+        parts.stream().skip(1).map(PlanExpression::getConstant).collect(joining(SEPARATOR));
+    String each = "unnest(string_split(%s, '%s'))".formatted(SqlText.literal(values), SEPARATOR);
+    String test =
+        "%s IN (SELECT %s)".formatted(negated ? " NOT" : "", cast(each, sought.getType()));
+    // DuckDB works out a subquery's left side for every row, even one that a CASE or an AND keeps
+    // from it. So that side can't fail, and the IS NULL fails for just the rows that reach it.
+    return sought.hasColumn()
+        ? "(" + print(sought) + test + ")"
+        : "CASE WHEN %1$s IS NULL THEN NULL ELSE TRY(%1$s)%2$s END"
+            .formatted(printInline(sought), test);
+  }
+
+  /** TRY takes no such value. */
+  private static boolean callsError(PlanExpression value) {
+    return value.getFunction().equals("error")
+        || value.getArgumentsList().stream().anyMatch(ExpressionPrinter::callsError);
   }
 
   private static boolean isLongList(List<PlanExpression> parts) {
@@ -173,7 +212,8 @@ public final class ExpressionPrinter {
               + String.join(", ", arguments.subList(0, arguments.size() - 1))
               + ": "
               + arguments.getLast();
-      case UNRECOGNIZED -> throw new IllegalArgumentException("an expression of no known form");
+      case STEPS, LAST_STEP, UNRECOGNIZED ->
+          throw new IllegalArgumentException("an expression of no known form");
     };
   }
 

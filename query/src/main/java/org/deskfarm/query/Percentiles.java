@@ -7,7 +7,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanExpression;
@@ -26,6 +29,12 @@ final class Percentiles {
   private static final SqlType COUNT = SqlTypes.of(Kind.BIGINT);
   private static final PlanExpression HALF =
       PlanExpressions.constant(SqlTypes.decimal(2, 1), "0.5");
+
+  /** One with a sign counts from the greatest value down. */
+  private static final Pattern FRACTION = Pattern.compile("-?[\\d.]+([eE]-?\\d+)?");
+
+  private static final Set<Kind> CONTINUOUS =
+      Set.of(Kind.DOUBLE, Kind.FLOAT, Kind.DECIMAL, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
 
   private final StageChain chain;
   private final List<PlanColumn> keys;
@@ -61,10 +70,7 @@ final class Percentiles {
     boolean known =
         switch (call.getFunction()) {
           case "quantile_disc", "quantile" -> call.getArgumentsCount() == 2;
-          case "quantile_cont", "median" ->
-              type.getKind() == Kind.DOUBLE
-                  || (type.getKind() == Kind.DECIMAL
-                      && type.getPrecision() <= ColumnTypes.SHORT_PRECISION);
+          case "quantile_cont", "median" -> isContinuous(call) || type.getKind() == Kind.VARCHAR;
           default -> false;
         };
     return known
@@ -72,10 +78,12 @@ final class Percentiles {
         && call.getOrderCount() == 0
         && call.getArguments(0).getType().getMembersCount() == 0
         && fractions(call).stream()
-            .allMatch(
-                each ->
-                    each.getType().getKind() == Kind.DECIMAL
-                        && each.getConstant().matches("[\\d.]+"));
+            .allMatch(each -> FRACTION.matcher(each.getConstant()).matches());
+  }
+
+  private static boolean isContinuous(PlanExpression call) {
+    return call.getFunction().matches("quantile_cont|median")
+        && CONTINUOUS.contains(element(call.getType()).getKind());
   }
 
   /** The count of the values that a percentile is of. */
@@ -105,17 +113,13 @@ final class Percentiles {
   }
 
   private String result(PlanExpression call) {
-    boolean continuous = call.getFunction().matches("quantile_cont|median");
     String each =
         fractions(call).stream()
-            .map(ExpressionPrinter::print)
             .map(
                 fraction ->
-                    continuous
+                    isContinuous(call)
                         ? between(fraction, element(call.getType()))
-                        : at(
-                            "ceil(CAST(%s AS DECIMAL(19, 0)) * %s)"
-                                .formatted(size.name(), fraction)))
+                        : picked(fraction))
             .collect(joining(", "));
     return ExpressionPrinter.cast(
         call.getType().getKind() == Kind.LIST
@@ -124,31 +128,74 @@ final class Percentiles {
         call.getType());
   }
 
-  /** In the steps of DuckDB's own arithmetic, which cuts a decimal short. */
-  private String between(String fraction, SqlType type) {
-    UnaryOperator<String> index =
-        rows -> "(CAST(%s - 1 AS DOUBLE) * CAST(%s AS DOUBLE))".formatted(rows, fraction);
-    String low = at("floor" + index.apply(size.name()) + " + 1");
-    String high = at("ceil" + index.apply(size.name()) + " + 1");
-    String share = "(%s - floor%1$s)".formatted(index.apply(picks.getFirst().name()));
-    if (type.getKind() == Kind.DOUBLE) {
-      return "if(%3$s = 0, %1$s::DOUBLE, %1$s::DOUBLE * (1 - %3$s) + %2$s::DOUBLE * %3$s)"
-          .formatted(low, high, share);
-    }
-    UnaryOperator<String> digits = decimal -> "replace(" + decimal + "::VARCHAR, '.', '')::DOUBLE";
-    return "if(%3$s = 0, %4$s, trunc(%1$s + (%2$s - %1$s) * %3$s)::BIGINT * %5$s)"
-        .formatted(
-            digits.apply(low),
-            digits.apply(high),
-            share,
-            low,
-            BigDecimal.valueOf(1, type.getScale()).toPlainString());
+  /** DuckDB works exactly with a fraction that is a decimal, and rounds with any other. */
+  private String picked(PlanExpression fraction) {
+    String position =
+        fraction.getType().getKind() == Kind.DECIMAL
+            ? "ceil(CAST(%s AS DECIMAL(19, 0)) * %s)"
+            : "%1$s - floor(%1$s::DOUBLE - %1$s::DOUBLE * %2$s::DOUBLE)";
+    return at(position.formatted(size.name(), unsigned(fraction)), fraction);
   }
 
-  /** The value at a position in its group, from 1. */
-  private String at(String position) {
+  /** In the steps of DuckDB's own arithmetic, which cuts a decimal short. */
+  private String between(PlanExpression fraction, SqlType type) {
+    UnaryOperator<String> index =
+        rows -> "(CAST(%s - 1 AS DOUBLE) * CAST(%s AS DOUBLE))".formatted(rows, unsigned(fraction));
+    String low =
+        ExpressionPrinter.cast(at("floor" + index.apply(size.name()) + " + 1", fraction), type);
+    String high =
+        ExpressionPrinter.cast(at("ceil" + index.apply(size.name()) + " + 1", fraction), type);
+    String share = "(%s - floor%1$s)".formatted(index.apply(picks.getFirst().name()));
+    Function<UnaryOperator<String>, String> weighed =
+        number ->
+            "(%s * (1 - %s) + %s * %2$s)".formatted(number.apply(low), share, number.apply(high));
+    UnaryOperator<String> digits = decimal -> "replace(" + decimal + "::VARCHAR, '.', '')";
+    String unit = BigDecimal.valueOf(1, type.getScale()).toPlainString();
+    String blend =
+        switch (type.getKind()) {
+          case DOUBLE -> weighed.apply(each -> each);
+          case FLOAT ->
+              "%1$s::DOUBLE + (%2$s::DOUBLE - %1$s::DOUBLE) * %3$s".formatted(low, high, share);
+          case DECIMAL ->
+              type.getPrecision() <= ColumnTypes.SHORT_PRECISION
+                  ? "trunc(%1$s + (%2$s - %1$s) * %3$s)::BIGINT * %4$s"
+                      .formatted(
+                          digits.apply(low) + "::DOUBLE",
+                          digits.apply(high) + "::DOUBLE",
+                          share,
+                          unit)
+                  : "(%1$s + trunc((%2$s - %1$s)::DOUBLE * %3$s)::HUGEINT)::DECIMAL(38, 0) * %4$s"
+                      .formatted(
+                          digits.apply(low) + "::HUGEINT",
+                          digits.apply(high) + "::HUGEINT",
+                          share,
+                          unit);
+          default ->
+              "CASE WHEN NOT isfinite(%1$s) THEN %1$s WHEN NOT isfinite(%2$s) THEN %2$s ELSE make_timestamp(round(%3$s)::BIGINT) END"
+                  .formatted(
+                      low, high, weighed.apply(moment -> "epoch_us(" + moment + ")::DOUBLE"));
+        };
+    return "if(%s = 0, %s, %s)".formatted(share, low, ExpressionPrinter.cast(blend, type));
+  }
+
+  private static String unsigned(PlanExpression fraction) {
+    return ExpressionPrinter.print(
+        PlanExpressions.constant(
+            fraction.getType(), fraction.getConstant().replaceFirst("^-", "")));
+  }
+
+  /**
+   * The value at a position in its group, from 1 and from the end that the fraction counts from.
+   */
+  private String at(String position, PlanExpression fraction) {
     PlanColumn reaches = chain.column(Kind.BOOLEAN);
-    reachesPosition.put(reaches, reached.name() + " >= greatest(1, " + position + ")");
+    String counted = "greatest(1, " + position + ")";
+    reachesPosition.put(
+        reaches,
+        reached.name()
+            + " >= "
+            + (fraction.getConstant().startsWith("-") ? size.name() + " + 1 - " : "")
+            + counted);
     picks.add(
         chain.named(
             PlanExpressions.call("min", value.column().getType(), value.column()).toBuilder()

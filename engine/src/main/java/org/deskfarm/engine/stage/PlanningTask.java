@@ -28,6 +28,7 @@ import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.format.wire.Workload;
 import org.deskfarm.query.Cutter;
 import org.deskfarm.query.Fragments;
+import org.deskfarm.query.PlanSizes;
 import org.deskfarm.sql.block.BlockColumn;
 import org.deskfarm.sql.block.RowBlock;
 import org.deskfarm.sql.plan.QueryPlanner;
@@ -38,9 +39,6 @@ import org.deskfarm.sql.run.DuckDbLibrary;
 
 /** A task of either stage by which a query is planned on the cluster. */
 final class PlanningTask {
-  /** It goes into the log. */
-  private static final int MOST_PLAN_BYTES = 1_000_000;
-
   private static final List<SqlColumn> BLOB = Fragments.FUNCTION_OUTPUT;
 
   private PlanningTask() {}
@@ -131,9 +129,8 @@ final class PlanningTask {
           .setScattered(Cutter.isScattered(plan, table.fileCount()));
     }
     PlannedQuery whole = planned.build();
-    if (whole.getSerializedSize() > MOST_PLAN_BYTES) {
-      throw new RefusedStatementException(
-          "The statement's plan is too large. Put a long list in a table.");
+    if (whole.getSerializedSize() > PlanSizes.MOST_BYTES) {
+      throw new RefusedStatementException(PlanSizes.TOO_LARGE);
     }
     return whole;
   }

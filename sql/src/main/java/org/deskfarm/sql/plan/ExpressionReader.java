@@ -16,8 +16,8 @@ import org.deskfarm.query.SqlTypes;
 
 /** Turns DuckDB's expressions into the plan's. */
 final class ExpressionReader {
-  /** A message that is nested over 100 deep can't be read back. */
-  private static final int DEEPEST = 80;
+  /** A task's DuckDB takes 1,000 levels, and a call is printed as two. */
+  private static final int DEEPEST = 450;
 
   private static final Map<String, String> INFIXES =
       Map.of(
@@ -149,7 +149,13 @@ final class ExpressionReader {
       return PlanExpressions.form(resultType(json), form, arguments(json));
     }
     ignoreSignature(json);
-    return PlanExpressions.infix(operator(type), arguments(json));
+    String operator = operator(type);
+    List<PlanExpression> terms = new ArrayList<>();
+    for (PlanExpression term : arguments(json)) {
+      boolean ofSameChain = operator.equals("OR") && term.getInfix().equals(operator);
+      terms.addAll(ofSameChain ? term.getArgumentsList() : List.of(term));
+    }
+    return PlanExpressions.infix(operator, terms);
   }
 
   private PlanExpression cast(PlanJson json) {

@@ -23,7 +23,7 @@ final class PlanJson {
           + " INSERT, UPDATE, DELETE or MERGE.";
 
   /** Under this, the classes that walk the tree have stack to spare. */
-  private static final int DEEPEST = 1000;
+  private static final int DEEPEST = 1400;
 
   /** Fields that never bear on the answer. */
   static final Set<String> REMARKS = Set.of("alias", "query_location", "query_location_length");
@@ -80,7 +80,8 @@ final class PlanJson {
 
   static RefusedStatementException tooDeep() {
     return new RefusedStatementException(
-        "The statement is nested too deeply. Split it into steps.");
+        "The statement is nested too deeply. An expression may have 400 levels, and each term of a"
+            + " sum is one. Split it into steps.");
   }
 
   boolean has(String name) {

@@ -205,10 +205,10 @@ class GuessedDecimalsTest {
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aStatementThatIsTooDeepForItsCastsIsRefused() {
     String nested =
-        IntStream.range(0, 15)
+        IntStream.range(0, 90)
             .mapToObj(at -> "least(sum(paid + " + at + "), ")
             .collect(
-                Collectors.joining("", "SELECT ", "max(rate)" + ")".repeat(15) + " FROM '/t'"));
+                Collectors.joining("", "SELECT ", "max(rate)" + ")".repeat(90) + " FROM '/t'"));
     assertThatThrownBy(() -> plan(nested)).hasMessageContaining("would round");
   }
 

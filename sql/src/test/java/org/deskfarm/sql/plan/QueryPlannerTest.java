@@ -106,9 +106,8 @@ class QueryPlannerTest {
   void refusesWhatIsTooLongOrTooDeep() {
     assertRefused("SELECT 1" + " ".repeat(4_000_000), Map.of(), "four million characters");
     assertRefused("SELECT 1\0, 2", Map.of(), "zero byte");
-    assertRefused("SELECT j" + " + j".repeat(100) + " FROM '/a'", Map.of(), "nested too deeply");
     assertRefused("SELECT j" + " + j".repeat(600) + " FROM '/a'", Map.of(), "nested too deeply");
-    TWINS.assertEqual("SELECT j" + " + j".repeat(70) + " FROM '/c'");
+    TWINS.assertEqual("SELECT j" + " + j".repeat(100) + " FROM '/c'");
   }
 
   @Test
