@@ -2,11 +2,17 @@ package org.deskfarm.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.client.Cluster;
 import org.junit.jupiter.api.AfterAll;
@@ -15,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Answers that the peers write as Parquet, and queries that wait for a job on the cluster. */
 final class StoredAnswersIT {
@@ -109,6 +116,140 @@ final class StoredAnswersIT {
                         "--partition-by=state"))
                 .err())
         .contains("gives a value already");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void partitionsAndSnapshotsChangeNoAnswer(int seed) throws Exception {
+    var random = new Random(seed);
+    List<String> kinds =
+        new ArrayList<>(
+            List.of(
+                "['7', '12', '100', '2024-1-5', NULL][i % 5 + 1]",
+                "['Null', 'NULL', 'ann@home', '', NULL][i % 5 + 1]",
+                "[9, 100000000000000000000, -3][i % 3 + 1]::DECIMAL(38, 0)",
+                "[true, false, NULL][i % 3 + 1]",
+                "(i % 12 - 1)::SMALLINT",
+                "DATE '0999-12-30' + i::INTEGER % 4",
+                "(i % 3)::VARCHAR",
+                "NULL::INTEGER"));
+    Collections.shuffle(kinds, random);
+    String path = "/kept" + seed;
+    String rows =
+        "SELECT i, i * 2 AS p_, %s AS p, %s AS q FROM range(90) t(i) ORDER BY q DESC, p, i"
+            .formatted(kinds.get(0), kinds.get(1));
+    twins.plain.run("CREATE TABLE \"" + path + "\" AS " + rows);
+    twins.sql(rows, "--output=" + path, "--format=parquet", "--partition-by=p,q");
+    twins.ok(List.of("snapshot", "create", path, "then"));
+
+    for (String name : List.of(path, path + "@then")) {
+      for (String statement :
+          List.of(
+              "SELECT *, typeof(p), typeof(q) FROM '%s' ORDER BY p, q, i",
+              "SELECT count(*), max(q) FROM '%s' WHERE p IS NOT NULL")) {
+        twins.plain.requireAnswer(
+            statement.formatted(path), twins.sql(statement.formatted(name)), true);
+      }
+    }
+    twins.assertEqual("FROM '" + path + "' ORDER BY i", true, SqlTwins.SHUFFLED);
+    Path local = folder.resolve("kept" + seed + ".csv");
+    twins.ok(List.of("get", "--table", path, local.toString()));
+    twins.plain.requireAnswer(rows, Files.readString(local), true);
+  }
+
+  @Test
+  void aSnapshotsNameIsNoPartOfAFoldersValue() throws Exception {
+    put("/owned/by=ann@home/a.csv", "id,paid\n1,10\n");
+    twins.ok(List.of("snapshot", "create", "/owned/by=ann@home", "q4"));
+    String both =
+        "SELECT a.by, b.by AS kept FROM '/owned/by=ann@home' a JOIN '/owned/by=ann@home@q4' b"
+            + " USING (id) WHERE b.by = 'ann@home'";
+    for (List<String> options : List.of(List.<String>of(), SqlTwins.SHUFFLED, SqlTwins.BROADCAST)) {
+      assertThat(twins.sql(both, options.toArray(String[]::new)))
+          .isEqualTo("by,kept\nann@home,ann@home\n");
+    }
+    Path local = folder.resolve("owned.csv");
+    twins.ok(List.of("get", "--table", "/owned/by=ann@home@q4", local.toString()));
+    assertThat(local).hasContent("id,paid,by\n1,10,ann@home\n");
+  }
+
+  @Test
+  void aDeclaredTableAndItsListOfKeysTakeNoColumnsFromFolders() throws Exception {
+    twins.sql("CREATE TABLE '/year=2024/book' CLUSTER BY policy AS SELECT 'P1' AS policy, 5 AS n");
+    twins.sql(
+        "INSERT INTO '/year=2024/book' SELECT * REPLACE ('P2' AS policy) FROM '/year=2024/book'");
+    put("/day=2026-05-01/keys.csv", "policy\nP1\n");
+    twins.ok(List.of("table", "erase", "/year=2024/book", "--keys", "/day=2026-05-01/keys.csv"));
+    assertThat(twins.sql("FROM '/year=2024/book'")).isEqualTo("policy,n\nP2,5\n");
+  }
+
+  @Test
+  void aLoadKeepsAFoldersTextThatLooksLikeADate() throws Exception {
+    Path day = Files.createDirectories(folder.resolve("coded/code=2024-1-5/day=2024-2-7"));
+    Files.writeString(day.resolve("a.csv"), "id,paid\n1,10\n");
+    twins.sql("CREATE TABLE '/coded' (id BIGINT, paid BIGINT, code VARCHAR, day DATE)");
+    twins.ok(List.of("sync", folder.resolve("coded").toString(), "/coded", "--settle=0s"));
+    assertThat(twins.sql("SELECT code, day FROM '/coded'"))
+        .isEqualTo("code,day\n2024-1-5,2024-02-07\n");
+  }
+
+  @Test
+  void twoPathsOfOneStoredFileEachHaveItsRows() throws Exception {
+    Path file = folder.resolve("history.csv");
+    Files.writeString(file, "id,note\n" + ("1," + "x".repeat(97) + "\n").repeat(8_000));
+    twins.ok(List.of("put", file.toString(), "/history/a.csv", "--chunk-size=1kB"));
+    twins.ok(List.of("snapshot", "create", "/history", "q4"));
+    twins.ok(List.of("mv", "/history", "/both/version=new"));
+    twins.ok(List.of("snapshot", "restore", "/history", "q4"));
+    twins.ok(List.of("mv", "/history", "/both/version=old"));
+    assertThat(twins.sql("SELECT version, sum(id) AS n FROM '/both' GROUP BY 1 ORDER BY 1"))
+        .isEqualTo("version,n\nnew,8000\nold,8000\n");
+  }
+
+  @Test
+  void filenameBindsWhereDuckDbsDoesAndIsNoPartOfARow() throws Exception {
+    put("/named/a.csv", "claim,amount\n1,10\n2,20\n");
+    put("/named/b.csv", "claim,amount\n2,20\n");
+    put("/listed.csv", "filename,claim\n/named/a.csv,1\n/named/c.csv,7\n");
+    String all = " FROM '/named' t WHERE filename LIKE '%.csv'";
+    Map.of(
+            "SELECT filename FROM '/listed.csv' WHERE filename NOT IN (SELECT filename FROM"
+                + " '/named')",
+            "filename\n/named/c.csv\n",
+            "SELECT claim AS filename, concat(filename) AS path FROM '/named' WHERE claim = 1",
+            "filename,path\n1,/named/a.csv\n",
+            "SELECT count(DISTINCT t)" + all,
+            "count(DISTINCT t)\n2\n",
+            "SELECT max(COLUMNS('a'))" + all,
+            "claim,amount\n2,20\n",
+            "SELECT max(COLUMNS(lambda c: c LIKE '%m%'))" + all,
+            "claim,amount\n2,20\n",
+            "SELECT * LIKE '%m%'" + all + " AND claim = 1",
+            "claim,amount\n1,10\n",
+            "SELECT filename, amount FROM '/listed.csv' JOIN '/named' USING (claim)",
+            "filename,amount\n/named/a.csv,10\n",
+            "SELECT claim AS filename, count(*) AS n FROM '/named' GROUP BY filename ORDER BY 1",
+            "filename,n\n1,1\n2,2\n",
+            "FROM '/named' t(filename) WHERE filename = 1",
+            "filename,amount\n1,10\n")
+        .forEach((statement, answer) -> assertThat(twins.sql(statement)).isEqualTo(answer));
+  }
+
+  @Test
+  void theLongestListIsStoredAsItIsPrinted() {
+    String statement =
+        IntStream.range(0, 100_000)
+            .mapToObj(number -> "'policy " + number * 7 + "'")
+            .collect(
+                Collectors.joining(
+                    ",", "SELECT count(*) AS n FROM '/numbers' WHERE 'policy ' || i IN (", ")"));
+    twins.sql(statement, "--output=/chosen");
+    assertThat(twins.sql("FROM '/chosen'")).isEqualTo("n\n8572\n");
+  }
+
+  private static void put(String path, String text) throws IOException {
+    Path file = Files.writeString(Files.createTempFile(folder, "rows", ".csv"), text);
+    twins.ok(List.of("put", file.toString(), path, "--has-header"));
   }
 
   @Test

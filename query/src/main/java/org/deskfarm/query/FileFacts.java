@@ -99,7 +99,7 @@ public record FileFacts(
 
   /** Empty if it is NULL too. */
   private Optional<FolderValue> inFolder(int column) {
-    return FolderValue.named(table.fields().get(column).column().getName(), file.folderValues())
+    return FolderValue.in(table.fields().get(column).column(), file.folderValues())
         .filter(value -> value.text() != null);
   }
 

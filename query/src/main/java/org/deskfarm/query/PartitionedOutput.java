@@ -1,13 +1,19 @@
 package org.deskfarm.query;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.wire.ColumnType;
+import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.ParquetOutput;
+import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.SqlFragment;
 import org.deskfarm.format.wire.SqlType;
@@ -25,10 +31,41 @@ public final class PartitionedOutput {
    */
   public static QueryPlan of(QueryPlan plan, ParquetOutput parquet) {
     QueryPlan.Builder sorted = plan.toBuilder().setParquet(parquet).clearOrder();
-    for (int place : places(StoredColumns.of(plan), parquet)) {
-      sorted.addOrderBuilder().setValue(PlanExpressions.of(plan.getResults(place)));
+    Set<PlanExpression> unsorted = new LinkedHashSet<>();
+    places(StoredColumns.of(plan), parquet)
+        .forEach(place -> unsorted.add(PlanExpressions.of(plan.getResults(place))));
+    // An order that starts with the partitions stays as it is.
+    int first = 0;
+    while (first < plan.getOrderCount() && unsorted.remove(plan.getOrder(first).getValue())) {
+      sorted.addOrder(plan.getOrder(first++));
     }
-    return sorted.addAllOrder(plan.getOrderList()).build();
+    unsorted.forEach(value -> sorted.addOrderBuilder().setValue(value));
+    return sorted.addAllOrder(plan.getOrderList().subList(first, plan.getOrderCount())).build();
+  }
+
+  /** Some files in the order of their paths, but those of each such answer in that of its rows. */
+  public static <T> List<T> inOrderOfRows(List<T> files, Function<T, NamedFile> file) {
+    Map<String, List<T>> answers = new LinkedHashMap<>();
+    for (T each : files) {
+      String path = file.apply(each).getPath();
+      int folders = file.apply(each).getManifest().getPartitionsCount();
+      String answer =
+          folders == 0 ? path : path.replaceFirst("(/[^/]*=[^/]*){" + folders + "}/[^/]*$", "");
+      answers.computeIfAbsent(answer, _ -> new ArrayList<>()).add(each);
+    }
+    // They are numbered, all with as many digits.
+    Comparator<T> byName =
+        Comparator.comparing(
+            file.andThen(NamedFile::getPath)
+                .andThen(path -> path.substring(path.lastIndexOf('/') + 1)));
+    return answers.values().stream().flatMap(parts -> parts.stream().sorted(byName)).toList();
+  }
+
+  /** The columns that name folders, from the top down, with only what a footer could say. */
+  public static List<TypedColumn> inFolders(List<TypedColumn> columns, ParquetOutput parquet) {
+    return places(columns, parquet).stream()
+        .map(place -> columns.get(place).toBuilder().clearGuessed().clearOriginalType().build())
+        .toList();
   }
 
   /** Those of the columns that name folders, from the top down. It throws as {@link #of} does. */

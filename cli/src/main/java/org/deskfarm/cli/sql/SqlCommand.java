@@ -27,6 +27,7 @@ import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.table.Queries;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.schema.FilePlace;
 import org.deskfarm.format.schema.FolderValue;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -150,7 +151,7 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
     require(format != Format.PARQUET || !output.isEmpty(), "--format parquet needs --output");
     require(
         partitionBy.isEmpty() || format == Format.PARQUET, "--partition-by needs --format parquet");
-    List<FolderValue> above = FolderValue.of(output + "/", List.of());
+    List<FolderValue> above = FolderValue.of(FilePlace.of(output + "/"), List.of());
     require(
         partitionBy.stream().allMatch(name -> FolderValue.named(name.strip(), above).isEmpty()),
         "--partition-by names a column that a folder of --output gives a value already");

@@ -143,6 +143,7 @@ final class DirectRun {
             task.addShippedBuilder()
                 .setName(name)
                 .setPath(each.file().getPath())
+                .setSnapshotDepth(each.file().getSnapshotDepth())
                 .setManifest(each.file().getManifest());
           }
         });

@@ -24,6 +24,7 @@ import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.format.wire.TypedColumn;
+import org.deskfarm.query.PartitionedOutput;
 
 /** Makes one local CSV file of stored ones. Their bytes are fetched to this PC's disk first. */
 public final class TableDownload {
@@ -45,7 +46,7 @@ public final class TableDownload {
     this.download = download;
     this.options = options;
     var chosen = InputFiles.of(opened);
-    files = chosen.files();
+    files = PartitionedOutput.inOrderOfRows(chosen.files(), file -> file);
     hidden = chosen.leftOut();
     String unused =
         OptionsInForce.unused(options, files.stream().map(NamedFile::getManifest).iterator());

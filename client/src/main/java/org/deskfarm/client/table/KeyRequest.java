@@ -3,6 +3,7 @@ package org.deskfarm.client.table;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.deskfarm.client.get.NotATable;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.ColumnType;
@@ -21,10 +22,11 @@ final class KeyRequest {
       throws IOException, InterruptedException {
     TableSchema request = draft.filesOf(path).table();
     String key = table.key().getName();
-    if (request.fields().size() != 1) {
+    long columns = IntStream.range(0, request.fields().size()).filter(request::isInFiles).count();
+    if (columns != 1) {
       throw new NotATable(
           "%s has %d columns, and must have just one, with values of %s"
-              .formatted(path, request.fields().size(), key));
+              .formatted(path, columns, key));
     }
     TypedColumn column = request.fields().getFirst().column();
     SqlType listed = SqlTypes.of(column);

@@ -241,10 +241,17 @@ final class QueryDrafter {
   void showPaths(String path, String name, String column, Predicate<NamedFile> read)
       throws IOException, InterruptedException {
     DescribedTable plain = describe(path);
-    described.put(
-        name,
-        new DescribedTable(
-            plain.description, plain.outline, FileNames.withPaths(plain.table, column)));
+    QueryTable.Builder table = FileNames.withPaths(plain.table, column).toBuilder();
+    // A load casts a folder's text itself, so 2024-1-5 stays as it is in a column of texts.
+    TableSchema schema = plain.description.table();
+    int[] fields = schema.readableFields();
+    for (int place = 0; place < fields.length; place++) {
+      if (!schema.isInFiles(fields[place])
+          && schema.fields().get(fields[place]).range().isPresent()) {
+        table.getColumnsBuilder(place).setType(SqlTypes.of(SqlType.Kind.VARCHAR));
+      }
+    }
+    described.put(name, new DescribedTable(plain.description, plain.outline, table.build()));
     narrowed.put(name, read);
   }
 

@@ -40,6 +40,7 @@ import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.format.wire.TypedColumn;
+import org.deskfarm.query.PartitionedOutput;
 
 /**
  * Finds the table at a name or a pattern. A put stores its files' schemas. Those of older files and
@@ -120,15 +121,21 @@ public final class Tables {
       return files;
     }
     Function<NamedFile, Long> start = file -> PackedManifest.startOf(file.getManifest());
-    Map<Long, NamedFile> whole = new HashMap<>();
+    // Two paths may have one stored file, and so one start.
+    Map<String, NamedFile> whole = new HashMap<>();
     names
         .openSome(path, files.stream().map(start).toList())
         .getFilesList()
-        .forEach(file -> whole.put(start.apply(file), file));
-    if (!files.stream().map(start).allMatch(whole::containsKey)) {
-      throw changed(path);
+        .forEach(file -> whole.put(file.getPath(), file));
+    List<NamedFile> found = new ArrayList<>();
+    for (NamedFile file : files) {
+      NamedFile listed = whole.get(file.getPath());
+      if (listed == null || !start.apply(listed).equals(start.apply(file))) {
+        throw changed(path);
+      }
+      found.add(listed);
     }
-    return files.stream().map(start).map(whole::get).toList();
+    return found;
   }
 
   static Refused changed(String path) {
@@ -165,8 +172,9 @@ public final class Tables {
     var readers =
         new Readers(RecordKind.CSV_ROWS, TextOptions.getDefaultInstance(), new Inference());
     try (RangeReader chunks = store.rangeReader()) {
-      for (int next = 0; next < table.files().size() && rows.size() < count; next++) {
-        TableSchema.TableFile file = table.files().get(next);
+      List<TableSchema.TableFile> files = inOrder(table);
+      for (int next = 0; next < files.size() && rows.size() < count; next++) {
+        TableSchema.TableFile file = files.get(next);
         List<Column> named = List.of(Column.named(file.own().getColumns(0).getName()));
         try (RowInput input =
             readers.rows(
@@ -189,10 +197,14 @@ public final class Tables {
     try (RangeReader chunks = store.rangeReader()) {
       ParquetDownload.write(
           table,
-          store.withVectors(table.files().stream().map(TableSchema.TableFile::file).toList()),
+          store.withVectors(inOrder(table).stream().map(TableSchema.TableFile::file).toList()),
           chunks,
           local);
     }
+  }
+
+  private static List<TableSchema.TableFile> inOrder(TableSchema table) {
+    return PartitionedOutput.inOrderOfRows(table.files(), TableSchema.TableFile::file);
   }
 
   private static List<String> spell(TableSchema table, TableSchema.TableFile file, RowInput row) {
@@ -210,7 +222,7 @@ public final class Tables {
     }
     for (int field = 0; field < values.length; field++) {
       TypedColumn column = table.fields().get(field).column();
-      Optional<FolderValue> named = FolderValue.named(column.getName(), file.folderValues());
+      Optional<FolderValue> named = FolderValue.in(column, file.folderValues());
       if (named.isPresent()) {
         values[field] = new String(named.get().bytes(), UTF_8);
       }

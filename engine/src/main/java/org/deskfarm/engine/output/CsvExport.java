@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +42,9 @@ public final class CsvExport {
   private boolean hasBlankRows;
   private boolean hasLookalikes;
 
+  /** By the name of each column in folders, whether all its values are numbers or dates. */
+  private final Map<String, Boolean> numeric = new HashMap<>();
+
   /** How many unnamed columns at the end of a header are written. */
   private int unnamedKept = Integer.MAX_VALUE;
 
@@ -56,6 +62,11 @@ public final class CsvExport {
         if (rows.fieldCount() > 0) {
           known = rows.columnNames().stream().map(Column::named).toList();
           unnamedKept = Math.min(unnamedKept, unnamed(rows));
+          rows.folderValues().stream()
+              .filter(value -> value.text() != null && !value.mayBeNull())
+              .forEach(
+                  value ->
+                      numeric.merge(value.name(), value.number().isPresent(), Boolean::logicalAnd));
           folder.add(rows.file(), rows.columnNames(), rows.next());
         }
       }
@@ -84,15 +95,17 @@ public final class CsvExport {
 
       int[] places = rows.fieldCount() == 0 ? new int[0] : placesIn(rows);
       int ownColumns = places.length - rows.folderValues().size();
+      BitSet missing = missingNumbers(rows);
       while (rows.next()) {
         try {
           boolean blank = true;
           for (int field = 0; field < places.length; field++) {
-            Text value = rows.plainField(places[field]);
+            boolean isMissing = missing.get(places[field]);
+            Text value = isMissing ? Text.of("") : rows.plainField(places[field]);
             // A lone NULL is written in quotes.
             blank &= RowFilter.isPadding(value) && (places.length > 1 || !value.isEmpty());
             hasLookalikes |= places.length == 1 && RowFilter.mayCountRows(value);
-            write(value, field, value.isEmpty() && rows.isEmptyText(places[field]));
+            write(value, field, value.isEmpty() && !isMissing && rows.isEmptyText(places[field]));
           }
           hasBlankRows |= blank;
           for (int field = ownColumns; field < rows.fieldCount(); field++) {
@@ -128,6 +141,17 @@ public final class CsvExport {
 
   public void finish() {
     out.finish();
+  }
+
+  /** The places of the folders' values in which the word NULL is no text. */
+  private BitSet missingNumbers(RowInput rows) {
+    var places = new BitSet();
+    for (int at = 0; at < rows.folderValues().size(); at++) {
+      FolderValue value = rows.folderValues().get(at);
+      places.set(
+          rows.fieldCount() + at, value.mayBeNull() && numeric.getOrDefault(value.name(), false));
+    }
+    return places;
   }
 
   private static int unnamed(RowInput rows) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.schema.FolderTexts;
 import org.deskfarm.format.schema.FolderValue;
 import org.deskfarm.format.wire.ParquetOutput;
 import org.deskfarm.format.wire.TaskFailure;
@@ -25,7 +26,7 @@ final class ParquetSink implements BlockSink {
   private final Workload workload;
   private final List<TypedColumn> columns;
   private final List<TypedColumn> inFiles;
-  private final List<String> inFolders;
+  private final List<TypedColumn> inFolders;
   private final TaskOutput.Builder output = TaskOutput.newBuilder();
   private @Nullable ParquetPart part;
   private String folder = "";
@@ -35,10 +36,7 @@ final class ParquetSink implements BlockSink {
     this.workload = workload;
     this.columns = columns;
     inFiles = PartitionedOutput.inFiles(columns, parquet);
-    inFolders =
-        PartitionedOutput.places(columns, parquet).stream()
-            .map(place -> columns.get(place).getName())
-            .toList();
+    inFolders = PartitionedOutput.inFolders(columns, parquet);
   }
 
   @Override
@@ -91,7 +89,14 @@ final class ParquetSink implements BlockSink {
     for (int level = 0; level < texts.size(); level++) {
       BlockColumn value = texts.get(level);
       String text = value.nulls[row] == 0 ? value.text(row) : null;
-      path.append(FolderValue.folderFor(inFolders.get(level), text)).append('/');
+      TypedColumn column = inFolders.get(level);
+      if (!FolderTexts.fits(text, column)) {
+        throw new TaskException(
+            TaskFailure.Blame.INPUT,
+            "A folder can't be named by the value %s of %s. Cast the column to text."
+                .formatted(text, column.getName()));
+      }
+      path.append(FolderValue.folderFor(column.getName(), text)).append('/');
     }
     if (path.length() > LONGEST_FOLDERS) {
       throw new TaskException(

@@ -94,6 +94,7 @@ final class StoredSources {
         var file =
             NamedFile.newBuilder()
                 .setPath(shipped.getPath())
+                .setSnapshotDepth(shipped.getSnapshotDepth())
                 .setManifest(shipped.getManifest())
                 .build();
         for (int chunk = 0; chunk < file.getManifest().getChunksCount(); chunk++) {

@@ -5,20 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.File;
 import java.math.BigDecimal;
 import java.net.URLDecoder;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeParseException;
-import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.TypedColumn;
@@ -31,43 +31,89 @@ import org.jspecify.annotations.Nullable;
  *
  * @param text null for NULL
  * @param escaped the name has it with a percent sign, so DuckDB takes it for text
+ * @param declared the type that its writer gave it, if it is a value of that
+ * @param hasNamesake another column of the file differs from it only in layout
  */
-public record FolderValue(String name, @Nullable String text, boolean escaped) {
+public record FolderValue(
+    String name,
+    @Nullable String text,
+    boolean escaped,
+    @Nullable TypedColumn declared,
+    boolean hasNamesake) {
   private static final Pattern FOLDER = Pattern.compile("(?<![^/])([^/=?\\n]+)=([^/=?\\n]*)/");
   private static final Pattern ESCAPES = Pattern.compile("(%\\p{XDigit}{2})+");
-  private static final Pattern WHOLE = Pattern.compile("0|-?[1-9]\\d{0,18}");
-  private static final Pattern MOMENT =
-      Pattern.compile("\\d{4}-\\d\\d-\\d\\d([ T]\\d\\d:\\d\\d:\\d\\d(\\.\\d{1,6})?)?");
   private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
-  private static final int DATE_LENGTH = "2024-05-07".length();
 
-  /** Those of a file's path that the file has no column for, in the order of their names. */
-  public static List<FolderValue> of(String path, List<String> ownColumns) {
-    if (path.indexOf('=') < 0) {
+  public static FolderValue ofText(String name, String text) {
+    return new FolderValue(name, text, true, null, false);
+  }
+
+  /** Those of a file's place that the file has no column for, in the order of their names. */
+  public static List<FolderValue> of(FilePlace place, List<String> ownColumns) {
+    if (place.path().indexOf('=') < 0) {
       return List.of();
     }
-    Set<String> taken = new HashSet<>(ColumnNames.withoutLayout(ownColumns));
-    return FOLDER
-        .matcher(path.replace(File.separatorChar, '/'))
-        .results()
-        .map(
-            folder ->
-                new FolderValue(
-                    decoded(folder.group(1)),
-                    isNull(folder.group(2)) ? null : decoded(folder.group(2)),
-                    folder.group(2).contains("%")))
-        .filter(value -> taken.add(ColumnNames.withoutLayout(value.name)))
-        .sorted(Comparator.comparing(FolderValue::name))
-        .toList();
+    List<String> written =
+        Stream.concat(ownColumns.stream(), place.partitions().stream().map(TypedColumn::getName))
+            .map(ColumnNames::withoutLayout)
+            .toList();
+    Set<String> taken = new HashSet<>(written);
+    Map<String, TypedColumn> partitions = new HashMap<>();
+    place.partitions().forEach(column -> partitions.put(column.getName(), column));
+    List<MatchResult> folders =
+        FOLDER.matcher(place.path().replace(File.separatorChar, '/')).results().toList();
+    // A folder that has been renamed is like any other.
+    for (String name : partitions.keySet()) {
+      String key = ColumnNames.withoutLayout(name);
+      if (Collections.frequency(written, key) == 1
+          && folders.stream().noneMatch(folder -> decoded(folder.group(1)).equals(name))) {
+        taken.remove(key);
+      }
+    }
+    List<FolderValue> values = new ArrayList<>();
+    for (MatchResult folder : folders) {
+      String name = decoded(folder.group(1));
+      String key = ColumnNames.withoutLayout(name);
+      TypedColumn declared = partitions.remove(name);
+      if (declared != null || taken.add(key)) {
+        String text = folder.group(2).equals(HIVE_NULL) ? null : decoded(folder.group(2));
+        values.add(
+            new FolderValue(
+                name,
+                text,
+                folder.group(2).contains("%"),
+                declared != null && FolderTexts.fits(text, declared) ? declared : null,
+                Collections.frequency(written, key) > 1));
+      }
+    }
+    values.sort(Comparator.comparing(FolderValue::name));
+    return values;
   }
 
   /** The one among these that is a table's column of this name. */
   public static Optional<FolderValue> named(String column, List<FolderValue> values) {
-    return values.stream()
-        .filter(
+    return values.stream().filter(value -> value.isOf(column)).findFirst();
+  }
+
+  /** The same, as it is in a column of that type. */
+  public static Optional<FolderValue> in(TypedColumn column, List<FolderValue> values) {
+    return named(column.getName(), values)
+        .map(
             value ->
-                ColumnNames.withoutLayout(value.name).equals(ColumnNames.withoutLayout(column)))
-        .findFirst();
+                value.mayBeNull() && column.getType() != ColumnType.VARCHAR
+                    ? new FolderValue(value.name, null, false, null, value.hasNamesake)
+                    : value);
+  }
+
+  boolean isOf(String column) {
+    return hasNamesake
+        ? name.equals(column)
+        : ColumnNames.withoutLayout(name).equals(ColumnNames.withoutLayout(column));
+  }
+
+  /** As in DuckDB, the word NULL is text in a column of texts, and NULL in any other. */
+  public boolean mayBeNull() {
+    return !escaped && declared == null && "NULL".equalsIgnoreCase(text);
   }
 
   /** The folder's name for a value, or for NULL. All the readers above take it back as it was. */
@@ -82,24 +128,14 @@ public record FolderValue(String name, @Nullable String text, boolean escaped) {
     return text == null ? new byte[0] : text.getBytes(UTF_8);
   }
 
-  /** A whole number, or a date's or a timestamp's microseconds. Empty if it is text or NULL. */
+  /** A whole number, or a date's or a timestamp's microseconds. Empty if it is neither. */
   public Optional<BigDecimal> number() {
-    try {
-      if (text != null && !escaped && WHOLE.matcher(text).matches()) {
-        return Optional.of(BigDecimal.valueOf(Long.parseLong(text)));
-      } else if (text != null && !escaped && MOMENT.matcher(text).matches()) {
-        LocalDateTime moment =
-            text.length() == DATE_LENGTH
-                ? LocalDate.parse(text).atStartOfDay()
-                : LocalDateTime.parse(text.replace(' ', 'T'));
-        return Optional.of(
-            BigDecimal.valueOf(
-                ChronoUnit.MICROS.between(Instant.EPOCH, moment.toInstant(ZoneOffset.UTC))));
-      }
+    if (text == null) {
       return Optional.empty();
-    } catch (NumberFormatException | DateTimeParseException onlyText) {
-      return Optional.empty();
+    } else if (declared != null) {
+      return FolderTexts.number(text, declared.getType());
     }
+    return escaped ? Optional.empty() : FolderTexts.number(text, FolderTexts.typeOf(text));
   }
 
   public Optional<ValueRange> range() {
@@ -112,17 +148,19 @@ public record FolderValue(String name, @Nullable String text, boolean escaped) {
    */
   TypedColumn column() {
     var facts = new ColumnFacts();
-    if (text == null) {
+    if (declared != null) {
+      return declared.toBuilder().setAllNull(text == null).build();
+    } else if (text == null || mayBeNull()) {
       return facts.column().build();
     } else if (number().isEmpty()) {
       facts.add(ColumnType.VARCHAR);
       facts.add(text.chars().anyMatch(Character::isDigit) ? ValueTrait.CODED : ValueTrait.WORD);
       facts.addDigits(text.chars().allMatch(Character::isDigit) ? text.length() : 0);
-    } else if (WHOLE.matcher(text).matches()) {
+    } else if (FolderTexts.typeOf(text) == ColumnType.BIGINT) {
       facts.add(ColumnType.BIGINT);
       facts.add(ValueTrait.PLAIN_WHOLE);
     } else {
-      boolean date = text.length() == DATE_LENGTH;
+      boolean date = FolderTexts.typeOf(text) == ColumnType.DATE;
       facts.add(date ? ColumnType.DATE : ColumnType.TIMESTAMP);
       facts.add(date ? ValueTrait.PLAIN_DATE : ValueTrait.PLAIN_TIME);
     }

@@ -61,7 +61,7 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
     }
 
     public List<FolderValue> folderValues() {
-      return FolderValue.of(file.getPath(), file.getPath().contains("=") ? names() : List.of());
+      return FolderValue.of(FilePlace.of(file), file.getPath().contains("=") ? names() : List.of());
     }
 
     /** For each of the file's own columns. */
@@ -164,6 +164,11 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
         .toArray();
   }
 
+  /** Whether some file has the field itself, and not just in a folder's name. */
+  public boolean isInFiles(int field) {
+    return files.stream().anyMatch(file -> file.fields.contains(field));
+  }
+
   public long rows() {
     return files.stream().mapToLong(file -> file.summary().getRows()).sum();
   }
@@ -195,23 +200,20 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
       for (FolderValue value : file.folderValues()) {
         for (Widening column :
             byName.computeIfAbsent(
-                ColumnNames.withoutLayout(value.name()),
-                key -> findOrAdd(key, value.name(), columns))) {
+                value.hasNamesake() ? "=" + value.name() : ColumnNames.withoutLayout(value.name()),
+                _ -> findOrAdd(value, columns))) {
           column.add(file, value);
         }
       }
     }
   }
 
-  private static List<Widening> findOrAdd(String key, String name, List<Widening> columns) {
-    List<Widening> found =
-        columns.stream()
-            .filter(each -> ColumnNames.withoutLayout(each.name()).equals(key))
-            .toList();
+  private static List<Widening> findOrAdd(FolderValue value, List<Widening> columns) {
+    List<Widening> found = columns.stream().filter(each -> value.isOf(each.name())).toList();
     if (!found.isEmpty()) {
       return found;
     }
-    columns.add(new Widening(name));
+    columns.add(new Widening(value.name()));
     return List.of(columns.getLast());
   }
 

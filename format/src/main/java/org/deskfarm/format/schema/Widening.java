@@ -33,6 +33,9 @@ final class Widening {
   /** A column that only folders name is read as DuckDB reads it, with no doubt. */
   private boolean inFiles;
 
+  /** A folder has the word NULL, which is text unless other values give it a type. */
+  private boolean hasNullWord;
+
   private long textLead;
 
   /** Release 0.5.0 judged some file, and counted its markers as texts. */
@@ -61,6 +64,8 @@ final class Widening {
 
   /** It never counts as text, since a folder's name may well stand for a missing number. */
   void add(TableSchema.TableFile file, FolderValue value) {
+    inFiles |= value.declared() != null;
+    hasNullWord |= value.mayBeNull();
     add(
         file,
         value.column(),
@@ -147,6 +152,10 @@ final class Widening {
 
   private TypedColumn.Builder withoutValues() {
     TypedColumn.Builder column = unused.column().clearTraits().clearDigits();
+    if (hasNullWord
+        && (column.getType() == ColumnType.NO_VALUES || column.getType() == ColumnType.VARCHAR)) {
+      return column.setType(ColumnType.VARCHAR);
+    }
     return column.setAllNull(column.getType() != ColumnType.NO_VALUES);
   }
 }

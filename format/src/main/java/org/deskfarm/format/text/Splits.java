@@ -57,7 +57,9 @@ public final class Splits {
   /** The split that has all the records of one chunk of a file. */
   public static Split.Builder of(NamedFile file, int index, RecordKind kind) {
     Manifest manifest = file.getManifest();
-    return of(manifest, manifest.getChunksList(), index, kind).setPath(file.getPath());
+    return of(manifest, manifest.getChunksList(), index, kind)
+        .setPath(file.getPath())
+        .setSnapshotDepth(file.getSnapshotDepth());
   }
 
   /** The same without its path, for a manifest whose chunks are kept apart from it. */
@@ -72,6 +74,7 @@ public final class Splits {
             .setKey(manifest.getKey())
             .addAllChunks(own)
             .setEndsFile(endsFile)
+            .addAllPartitions(manifest.getPartitionsList())
             .setWholeFile(manifest.getIndivisible())
             .setSlices(1);
     if (manifest.hasReading()) {

@@ -128,6 +128,7 @@ public final class DirectHost implements TransferServer.QueryHost {
                 task.addShippedBuilder()
                     .setName(file.getName())
                     .setPath(file.getPath())
+                    .setSnapshotDepth(file.getSnapshotDepth())
                     .setManifest(file.getManifest()));
     return (asked.hasReduce() ? task.setReduce(asked.getReduce()) : task.setMap(asked.getMap()))
         .build();

@@ -55,6 +55,11 @@ final class ParsedStatement {
     root = statements.get(0).getAsJsonObject().get("node");
   }
 
+  /** Not to be changed. */
+  JsonElement tree() {
+    return root;
+  }
+
   /** Whether its text alone says which columns it has, as it doesn't with a star. */
   boolean spellsItsColumns() {
     return !hasStar(root);

@@ -89,22 +89,41 @@ public final class QueryPlanner implements AutoCloseable {
       Map<String, PlanExpression> parameters,
       Function<String, QueryTable> tables,
       CutLimits limits) {
+    ParsedStatement parsed = parse(statement);
+    return withFileNames(parsed, tables, all -> plan(statement, parsed, parameters, all, limits));
+  }
+
+  /**
+   * A statement that names {@code filename} has it in each table, as in DuckDB. Where that makes a
+   * column or an alias of the same name ambiguous, and DuckDB has no answer, it means that one.
+   */
+  private static <T> T withFileNames(
+      ParsedStatement parsed,
+      Function<String, QueryTable> tables,
+      Function<Function<String, QueryTable>, T> work) {
+    if (!FileNames.isNamedIn(parsed.tree())) {
+      return work.apply(tables);
+    }
     try {
-      return planOnce(statement, parameters, tables, limits);
+      return work.apply(path -> FileNames.shown(tables.apply(path), path, parsed.tree()));
     } catch (RefusedStatementException refusal) {
-      if (!FileNames.mayBeMissed(statement, refusal)) {
+      if (FileNames.isBareInSubquery(parsed.tree())) {
         throw refusal;
       }
-      return planOnce(statement, parameters, tables.andThen(FileNames::shown), limits);
+      try {
+        return work.apply(tables);
+      } catch (RefusedStatementException other) {
+        throw String.valueOf(other.getMessage()).startsWith("Binder Error") ? refusal : other;
+      }
     }
   }
 
-  private QueryPlan planOnce(
+  private QueryPlan plan(
       String statement,
+      ParsedStatement parsed,
       Map<String, PlanExpression> parameters,
       Function<String, QueryTable> tables,
       CutLimits limits) {
-    ParsedStatement parsed = parse(statement);
     QueryPlan.Builder plan = withTables(parsed, tables).setLimits(limits);
     plan.setStatementDigest(digest(statement));
     plan.setParametersDigest(digest(parameters));
@@ -133,7 +152,7 @@ public final class QueryPlanner implements AutoCloseable {
             .ifPresent(plan::setUnstorable);
       }
       refuseNestedRounds(plan.build());
-      return plan.build();
+      return DeepExpressions.inSteps(plan.build());
     } finally {
       rollBack();
     }
@@ -145,19 +164,23 @@ public final class QueryPlanner implements AutoCloseable {
     if (parsed.spellsItsColumns()) {
       return;
     }
+    List<String> names = withFileNames(parsed, tables, all -> names(parsed, all));
+    for (int place = 0; place < view.getNamesCount(); place++) {
+      if (place == names.size() || !names.get(place).equalsIgnoreCase(view.getNames(place))) {
+        throw new RefusedStatementException(
+            "The view %s expects %s as column %d of its query, which now gives %s. Make it again with CREATE OR REPLACE VIEW."
+                .formatted(
+                    view.getPath(), view.getNames(place), place + 1, String.join(", ", names)));
+      }
+    }
+  }
+
+  private List<String> names(ParsedStatement parsed, Function<String, QueryTable> tables) {
     QueryPlan.Builder plan = withTables(parsed, tables);
     database.run("BEGIN");
     try {
       String written = bound(parsed, Map.of(), plan);
-      List<String> names = names(written, withCasts(written, plan), plan);
-      for (int place = 0; place < view.getNamesCount(); place++) {
-        if (place == names.size() || !names.get(place).equalsIgnoreCase(view.getNames(place))) {
-          throw new RefusedStatementException(
-              "The view %s expects %s as column %d of its query, which now gives %s. Make it again with CREATE OR REPLACE VIEW."
-                  .formatted(
-                      view.getPath(), view.getNames(place), place + 1, String.join(", ", names)));
-        }
-      }
+      return names(written, withCasts(written, plan), plan);
     } finally {
       rollBack();
     }
@@ -191,7 +214,12 @@ public final class QueryPlanner implements AutoCloseable {
       ParsedStatement parsed,
       Map<String, PlanExpression> parameters,
       Function<String, QueryTable> tables) {
-    QueryPlan.Builder plan = withTables(parsed, tables);
+    QueryPlan.Builder plan =
+        withTables(
+            parsed,
+            FileNames.isNamedIn(parsed.tree())
+                ? path -> FileNames.shown(tables.apply(path), path, parsed.tree())
+                : tables);
     database.run("BEGIN");
     try {
       String written = bound(parsed, checked(parsed, parameters, plan.build()), plan);
@@ -220,6 +248,9 @@ public final class QueryPlanner implements AutoCloseable {
             parsed.withVariables(QueryParameters.listsAmong(parameters)),
             trees(),
             plan.getTablesList());
+    if (LongChoices.isAnyIn(parsed.tree())) {
+      written = LongChoices.inGroups(written, trees());
+    }
     makeViews(written, plan);
     return written;
   }

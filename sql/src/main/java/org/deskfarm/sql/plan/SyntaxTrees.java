@@ -54,6 +54,14 @@ final class SyntaxTrees {
             .formatted(SqlText.literal(statement), optimised));
   }
 
+  /** By DuckDB's regular expressions. */
+  boolean matches(String text, String pattern) {
+    return Boolean.parseBoolean(
+        evaluate.apply(
+            "regexp_matches(%s, %s)::VARCHAR"
+                .formatted(SqlText.literal(text), SqlText.literal(pattern))));
+  }
+
   String print(JsonObject tree) {
     return evaluate.apply("json_deserialize_sql(" + SqlText.literal(tree.toString()) + ")");
   }

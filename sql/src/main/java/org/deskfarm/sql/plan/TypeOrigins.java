@@ -25,13 +25,22 @@ final class TypeOrigins {
   private TypeOrigins(TableSchema schema) {
     this.schema = schema;
     Set<ColumnList> seen = new HashSet<>();
+    Set<TypedColumn> partitions = new HashSet<>();
     for (TableSchema.TableFile file : schema.files()) {
+      partitions.addAll(file.file().getManifest().getPartitionsList());
       if (seen.add(file.own())) {
         for (int place = 0; place < file.fields().size(); place++) {
           TypedColumn column = file.own().getColumns(place);
           if (column.getType() != ColumnType.NO_VALUES) {
             own.computeIfAbsent(file.fields().get(place), _ -> new HashSet<>()).add(column);
           }
+        }
+      }
+    }
+    for (TypedColumn column : partitions) {
+      for (int field = 0; field < schema.fields().size(); field++) {
+        if (schema.fields().get(field).column().getName().equalsIgnoreCase(column.getName())) {
+          own.computeIfAbsent(field, _ -> new HashSet<>()).add(column);
         }
       }
     }

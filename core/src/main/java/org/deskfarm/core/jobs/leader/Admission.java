@@ -47,6 +47,7 @@ import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TableWrite;
 import org.deskfarm.format.wire.VersionRead;
+import org.deskfarm.query.PlanSizes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +105,7 @@ public final class Admission {
       typed.getReadMap().keySet().forEach(fetched::requireReadable);
       typed.getReadMap().forEach((name, version) -> checkUnchanged(name, version, user));
       SubmitJob.Builder job = typed.toBuilder().setOutput(output).clearRead().clearInputReaders();
+      job.clearSnapshots().addAllSnapshots(fetched.snapshotsOf(typed.getInputsList()));
       if (TableChanges.isChange(job) && !output.isEmpty()) {
         statementTokens.complete(job, fetched.versions(), user);
         Optional<Submission.Builder> repeated = statementTokens.repeated(job.build(), user);
@@ -481,9 +483,13 @@ public final class Admission {
         job.getMaps(),
         job.getInputsCount() == 0 && !job.getProgram().hasQuery() ? 1 : 0,
         MAX_MAPS);
+    QueryPlan plan = job.getProgram().getQuery();
+    if (plan.getSerializedSize() - plan.getChange().getLoads().getSerializedSize()
+        > PlanSizes.MOST_BYTES) {
+      throw new Refused(Reason.INVALID, PlanSizes.TOO_LARGE);
+    }
     int bytes =
-        job.toBuilder().clearMapsByFile().build().getSerializedSize()
-            - job.getProgram().getQuery().getChange().getLoads().getSerializedSize();
+        job.toBuilder().clearMapsByFile().build().getSerializedSize() - plan.getSerializedSize();
     if (bytes > MAX_BYTES) {
       throw new Refused(
           Reason.INVALID,

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.format.object.ChunkKeys;
+import org.deskfarm.format.schema.FilePlace;
 import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.DeadRows;
@@ -58,6 +59,7 @@ public final class JobInput {
   private final long sliceBytes;
   private final long wholeFileBytes;
   private final Map<String, Integer> mapsByFile;
+  private final List<String> snapshots;
   private final int generators;
   private final MatchingSlices matching;
 
@@ -101,6 +103,7 @@ public final class JobInput {
             : sliceBytes;
     mapsByFile = spec.getMapsByFileMap();
     matching = new MatchingSlices(spec);
+    snapshots = spec.getSnapshotsList();
     records = spec.getProgram().getRecords();
     wholeFileBytes = spec.getWholeFileBytes();
     generators = spec.getInputsCount() == 0 ? spec.getMaps() : 0;
@@ -349,8 +352,10 @@ public final class JobInput {
   }
 
   private Split describe(Place place) {
+    String path = files.path(place.file);
     return unnamed(place)
-        .setPath(files.path(place.file))
+        .setPath(path)
+        .setSnapshotDepth(FilePlace.snapshotDepth(path, snapshots))
         .setFragment(runOf(place.file, fragmentStarts))
         .build();
   }

@@ -5,6 +5,7 @@ import java.util.stream.IntStream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.format.schema.FilePlace;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.Manifest;
@@ -115,10 +116,10 @@ public final class LatePlans {
   }
 
   private static List<OutlinedTable> outlines(LoggedQuery query) {
-    return query.tables().map(LatePlans::outline).toList();
+    return query.tables().map(files -> outline(files, query.spec().getSnapshotsList())).toList();
   }
 
-  private static OutlinedTable outline(FileList files) {
+  private static OutlinedTable outline(FileList files, List<String> snapshots) {
     var outline = OutlinedTable.newBuilder();
     for (int file = 0; file < files.count(); file++) {
       PackedManifest packed = files.manifest(file);
@@ -133,7 +134,11 @@ public final class LatePlans {
       if (head.getTable().hasLoads()) {
         head.getTableBuilder().getLoadsBuilder().clear();
       }
-      outline.addFilesBuilder().setPath(files.path(file)).setManifest(head);
+      outline
+          .addFilesBuilder()
+          .setPath(files.path(file))
+          .setSnapshotDepth(FilePlace.snapshotDepth(files.path(file), snapshots))
+          .setManifest(head);
     }
     return outline.build();
   }

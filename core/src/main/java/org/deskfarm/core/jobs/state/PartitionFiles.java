@@ -60,6 +60,8 @@ final class PartitionFiles {
             withRows.isEmpty()
                 ? columns
                 : PartitionedOutput.inFiles(columns, program.getParquet()));
+    List<TypedColumn> partitions =
+        withRows.isEmpty() ? List.of() : PartitionedOutput.inFolders(columns, program.getParquet());
     return IntStream.range(0, kept.size())
         .mapToObj(
             number -> {
@@ -68,7 +70,10 @@ final class PartitionFiles {
               return NamedFile.newBuilder()
                   .setPath(each.file.getFolder() + name)
                   .setManifest(
-                      manifest(each.file, each.chunks).setKey(stage.getKey()).setColumns(schema))
+                      manifest(each.file, each.chunks)
+                          .setKey(stage.getKey())
+                          .setColumns(schema)
+                          .addAllPartitions(partitions))
                   .build();
             });
   }

@@ -10,6 +10,7 @@ import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.format.declared.ClusterHashes;
 import org.deskfarm.format.declared.TableNames;
+import org.deskfarm.format.schema.FilePlace;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.QueryPlan;
@@ -52,6 +53,7 @@ public final class StageSpecs {
     SubmitJob.Builder spec =
         SubmitJob.newBuilder()
             .addInputs("")
+            .addAllSnapshots(whole.getSnapshotsList())
             .setKey(whole.getKey())
             .setPriority(whole.getPriority())
             .setMaps(start.getMaps() > 0 ? start.getMaps() : whole.getMaps())
@@ -127,6 +129,8 @@ public final class StageSpecs {
               ShippedFile.newBuilder()
                   .setName(name)
                   .setPath(files.path(file))
+                  .setSnapshotDepth(
+                      FilePlace.snapshotDepth(files.path(file), query.spec().getSnapshotsList()))
                   .setManifest(
                       files
                           .deadRows()

@@ -17,6 +17,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.object.ChunkKeys;
+import org.deskfarm.format.schema.FilePlace;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.ListFiles;
@@ -60,6 +61,7 @@ public final class Reads {
         };
     var walk =
         new TreeWalk(files, (_, _) -> true, noteEmpty).withKeptStates(request.getKeptStates());
+    List<String> snapshots = names.selection(user).snapshotsOf(typed);
     for (String each : typed) {
       Selection selection = names.selection(user);
       var matches =
@@ -104,7 +106,10 @@ public final class Reads {
           part.getTableBuilder().getLoadsBuilder().clear();
         }
         PackedManifest text = manifest.unpacked();
-        NamedFile.Builder file = NamedFile.newBuilder().setPath(path);
+        NamedFile.Builder file =
+            NamedFile.newBuilder()
+                .setPath(path)
+                .setSnapshotDepth(FilePlace.snapshotDepth(path, snapshots));
         if (listed(manifest) < manifest.chunkCount()) {
           file.setOutlinedChunks((text == null ? manifest : text).chunkCount());
         } else if (request.getUnpacked() && text != null && from == 0) {

@@ -172,6 +172,16 @@ public final class Selection {
     }
   }
 
+  /** The snapshots that some names or patterns lie in, each as it is read. */
+  public List<String> snapshotsOf(List<String> typed) {
+    return typed.stream()
+        .filter(each -> each.contains("@"))
+        .flatMap(each -> Stream.ofNullable(snapshots.holding(Paths.tidyPattern(each))))
+        .map(FolderSnapshots.Kept::readAs)
+        .distinct()
+        .toList();
+  }
+
   /** Of each name and pattern that has been matched so far. */
   public List<VersionRead> versions() {
     List<VersionRead> versions = new ArrayList<>();

@@ -84,6 +84,7 @@ final class FedColumn {
     }
     switch (type.getType()) {
       case VARCHAR -> addBytes(value.bytes(), 0, value.bytes().length, false);
+      case BOOLEAN -> add(value.text().equals("true") ? 1 : 0);
       case FLOAT, DOUBLE -> addReal(value.number().orElseThrow().doubleValue());
       case DATE -> add(value.number().orElseThrow().longValueExact() / ValueRange.MICROS_PER_DAY);
       default -> add(value.number().orElseThrow().setScale(type.getScale()).unscaledValue());

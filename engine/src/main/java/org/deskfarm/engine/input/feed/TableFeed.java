@@ -166,12 +166,11 @@ public final class TableFeed implements BlockSource, Closeable {
       if (target.place >= 0) {
         present.add(target);
       } else if (target.type.getName().equals(table.getPathColumn())) {
-        absent.put(
-            target, Optional.of(new FolderValue(table.getPathColumn(), source.path(), true)));
+        absent.put(target, Optional.of(FolderValue.ofText(table.getPathColumn(), source.path())));
       } else if (table.getShowsHidden() && target.type.getName().equals(TableNames.ROW)) {
         positions = target;
       } else {
-        absent.put(target, FolderValue.named(target.type.getName(), rows.folderValues()));
+        absent.put(target, FolderValue.in(target.type, rows.folderValues()));
       }
     }
     file =

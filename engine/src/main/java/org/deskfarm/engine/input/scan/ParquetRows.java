@@ -69,7 +69,7 @@ public final class ParquetRows implements RowInput {
     indexes = file.indexes();
     storedColumns = file.names().size();
     names = Stream.concat(file.names().stream(), indexes.stream().map(RangeIndex::name)).toList();
-    folders = FolderValue.of(path, names);
+    folders = FolderValue.of(source.place(), names);
     places = new Places(names, folders);
     columns = new ParquetValues[names.size() + folders.size()];
     options = readers.optionsOf(source);

@@ -84,7 +84,7 @@ public final class RowReader extends RecordReader implements RowInput {
     folders =
         source.isBeingJudged() || fieldCount == 0
             ? List.of()
-            : FolderValue.of(source.path(), plan.names());
+            : FolderValue.of(source.place(), plan.names());
     folderBytes = folders.stream().map(FolderValue::bytes).toList();
     places = new Places(plan.names(), folders, plan.description());
     values = new Text[fieldCount + folders.size()];

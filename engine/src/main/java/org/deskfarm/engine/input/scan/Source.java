@@ -18,6 +18,7 @@ import org.deskfarm.engine.input.parquet.ParquetLayout;
 import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.declared.DeadLines;
 import org.deskfarm.format.object.ExtentFiles;
+import org.deskfarm.format.schema.FilePlace;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.table.TableSource;
 import org.deskfarm.format.text.Head;
@@ -95,6 +96,7 @@ public final class Source {
   private @Nullable Opener whole;
 
   private boolean beingJudged;
+  private FilePlace place;
 
   /** Set if the file is a part of a declared table. */
   private @Nullable TablePart part;
@@ -114,6 +116,7 @@ public final class Source {
     this.parquet = parquet;
     this.reading = reading;
     this.path = path;
+    place = FilePlace.of(path);
     this.start = start;
     this.size = size;
     this.opener = opener;
@@ -153,6 +156,7 @@ public final class Source {
               () -> parquet(split, extents));
       source.stored = split.hasVerdict() ? split.getVerdict() : null;
       source.part = split.hasPart() ? split.getPart() : null;
+      source.place = FilePlace.of(split);
       source.vector = stored::deadLines;
       source.whole = stored.hasWholeFile(MOST_JUDGED_BYTES) ? _ -> stored.openWholeFile() : null;
       if (split.getVerdictOutdated() && stored.hasWholeFile(Judgements.MOST_RENEWED_BYTES)) {
@@ -197,6 +201,7 @@ public final class Source {
                     bytes.asStream(), Math.clamp(bytes.size(), 1, Head.LOOKAHEAD)));
     var source = new Source(file.getPath(), 0, bytes.size(), reading, opener, () -> parquet(bytes));
     source.part = manifest.getTable().hasPart() ? manifest.getTable().getPart() : null;
+    source.place = FilePlace.of(file);
     if (manifest.hasDeadRows()) {
       source.vector =
           () ->
@@ -239,6 +244,10 @@ public final class Source {
 
   public String path() {
     return path;
+  }
+
+  FilePlace place() {
+    return place;
   }
 
   /** 0 if this has the start of the file. */
@@ -305,6 +314,7 @@ public final class Source {
   private Source beingJudged(Opener bytes) {
     var source = new Source(path, 0, size, reading, bytes, parquet);
     source.beingJudged = true;
+    source.place = place;
     source.edges = edges;
     return source;
   }

@@ -53,6 +53,13 @@ class FolderValuesTest {
         "z=1/a=x z=2/a=y",
         "k=1/k=2",
         "k=a=b",
+        "k=Null k=__HIVE_DEFAULT_PARTITION__ k=Smith",
+        "k=NULL",
+        "k=null k=2024-05-07",
+        "k=2024-1-5 k=2024-10-15",
+        "k=2024-1-5T1:3:5 k=2024-01-06T10:30:07Z k=2024-01-07T10:30:07+02:00",
+        "k=2024-01-05T10",
+        "k=-05 k=3",
         "k= k=x"
       })
   void aQueryReadsThemAsDuckDbDoes(String folders) throws IOException, SQLException {
