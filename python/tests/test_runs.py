@@ -71,6 +71,11 @@ def install(name: str, **sources: str) -> str:
 
 
 class Stored(unittest.TestCase):
+    def test_keys_to_erase_may_lie_below_a_named_folder(self) -> None:
+        farm.sql("CREATE TABLE '/erased' CLUSTER BY policy AS SELECT 'P1' AS policy")
+        farm.put_frame({"policy": ["P1"]}, "/requests/day=1/keys")
+        command("table", "erase", "/erased", "--keys", "/requests/day=1/keys")
+
     def test_a_later_process_reads_the_list(self) -> None:
         made = [Year(1, 2.5), Pair(1, 2), bytes(range(256)) * 5000, None, "a,\"b\"\n"]
         self.assertTrue(farm.map(lambda item: item, made, output="/runs/kinds") == made)
@@ -442,8 +447,3 @@ class KnownBugs(unittest.TestCase):
             return [next(iter(view)) for view in views]
 
         self.assertEqual(farm.map(stress, [0]), [["b", 5, 2]], "the views are stale")
-
-    def test_keys_to_erase_may_lie_below_a_named_folder(self) -> None:
-        farm.sql("CREATE TABLE '/erased' CLUSTER BY policy AS SELECT 'P1' AS policy")
-        farm.put_frame({"policy": ["P1"]}, "/requests/day=1/keys")
-        command("table", "erase", "/erased", "--keys", "/requests/day=1/keys")

@@ -117,18 +117,6 @@ final class PythonIT {
     unittest(farm.profile(), "runs.KnownBugs.test_other_views_follow_what_they_show");
   }
 
-  @Test
-  @KnownBug(
-      slug = "erase_refuses_keys_below_named_folder",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "`table erase` refuses a file of keys below a folder such as `day=2026-05-01`, as having"
-              + " two columns. Move the file.",
-      failsWith = "has 2 columns")
-  void keysToEraseMayLieBelowANamedFolder() throws Exception {
-    unittest(farm.profile(), "runs.KnownBugs.test_keys_to_erase_may_lie_below_a_named_folder");
-  }
-
   private static List<Integer> waitingAt(Path gate) {
     return IntStream.range(0, PEERS)
         .filter(peer -> Files.exists(gate.resolve("" + peer)))
