@@ -21,7 +21,8 @@ A decimal has no stated size if a parameter can sway it. Otherwise its size is p
 | Follow each value through the plan | It needs a rule for each operator |
 | **Bind with each reading, and count the conversions to and from text** | Chosen, as `UntypedParameters`. The others are NULL meanwhile, so each is tried alone. The same count now finds typed text that would be rounded, however far away |
 
-It costs two bindings, without optimising, for each parameter that spells a number. Those of one `IN`, `OR` or column of `VALUES` share them. This has not been timed.
+A NULL also makes DuckDB drop the call around it, so those that stay text are tried again beside the others' values.
+It costs two to four bindings, without optimising, for each parameter that spells a number. Those of one `IN`, `OR` or column of `VALUES` share them. This has not been timed.
 A text such as `{a,b}` that a function takes both ways is refused.
 
 Wrong guesses: that an empty list was a harmless stand-in when describing (it tied with text, and was refused), and that a binary value with no type is text (ODBC sends bytes so).

@@ -10,4 +10,4 @@
 
 **Test.** `PostgresIT.odbcPsycopgAndSqlAlchemyGetPostgreSqlsAnswers` and `QueryPlannerTest.textIsNotRoundedToANumber`.
 
-**Cost.** Two more bindings for each such parameter.
+**Cost.** Two to four more bindings for each such parameter.

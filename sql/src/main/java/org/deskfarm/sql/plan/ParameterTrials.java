@@ -42,6 +42,15 @@ final class ParameterTrials {
   private final Function<Map<String, PlanExpression>, Optional<JsonObject>> binder;
   private final Map<String, PlanExpression> background = new HashMap<>();
 
+  /** Those that aren't on trial keep their values. */
+  ParameterTrials(
+      Map<String, PlanExpression> parameters,
+      Function<Map<String, PlanExpression>, Optional<JsonObject>> binder) {
+    this.parameters = parameters;
+    this.binder = binder;
+    background.putAll(parameters);
+  }
+
   /**
    * @param doubtful names
    * @param fallback gives what stands for such a one where a NULL can't, as in a window's frame
@@ -52,9 +61,7 @@ final class ParameterTrials {
       List<String> doubtful,
       UnaryOperator<PlanExpression> fallback,
       Function<Map<String, PlanExpression>, Optional<JsonObject>> binder) {
-    this.parameters = parameters;
-    this.binder = binder;
-    background.putAll(parameters);
+    this(parameters, binder);
     doubtful.forEach(name -> background.put(name, NULL));
     if (binder.apply(background).isEmpty()) {
       doubtful.forEach(name -> background.put(name, fallback.apply(parameters.get(name))));

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.google.gson.JsonObject;
 import java.math.BigDecimal;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +35,19 @@ final class RoundedParameters {
     }
     List<String> texts =
         parameters.keySet().stream().filter(name -> decimalsOf(parameters.get(name)) >= 0).toList();
-    var trials = new ParameterTrials(parameters, texts, value -> value, binder);
-    for (List<String> alike : texts.stream().collect(groupingBy(places::get)).values()) {
+    Collection<List<String>> groups = texts.stream().collect(groupingBy(places::get)).values();
+    refuse(parameters, groups, new ParameterTrials(parameters, binder));
+    // Texts that share a column keep each other's casts in the plan.
+    if (groups.size() > 1) {
+      refuse(parameters, groups, new ParameterTrials(parameters, texts, value -> value, binder));
+    }
+  }
+
+  private static void refuse(
+      Map<String, PlanExpression> parameters,
+      Collection<List<String>> groups,
+      ParameterTrials trials) {
+    for (List<String> alike : groups) {
       String finest =
           alike.stream()
               .max(Comparator.comparingInt(name -> decimalsOf(parameters.get(name))))

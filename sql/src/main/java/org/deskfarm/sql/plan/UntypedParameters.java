@@ -3,6 +3,8 @@ package org.deskfarm.sql.plan;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.gson.JsonObject;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,14 +41,33 @@ final class UntypedParameters {
         new ParameterTrials(
             parameters, untyped, value -> value.getArgumentsList().getLast(), binder);
     Map<String, PlanExpression> settled = new HashMap<>(parameters);
-    for (List<String> alike :
+    List<List<String>> plain = new ArrayList<>();
+    Collection<List<String>> groups =
         untyped.stream()
             .collect(groupingBy(name -> List.of(places.get(name), outline(parameters.get(name)))))
-            .values()) {
-      int reading = best(trials, alike, parameters.get(alike.getFirst()).getArgumentsCount());
-      alike.forEach(name -> settled.put(name, parameters.get(name).getArguments(reading)));
+            .values();
+    for (List<String> alike : groups) {
+      if (choose(trials, alike, parameters, settled) == 0) {
+        plain.add(alike);
+      }
+    }
+    // DuckDB drops a call with a NULL, as in coalesce(paid, $1) * $2, and the casts within it.
+    for (List<String> alike : groups.size() > 1 ? plain : List.<List<String>>of()) {
+      Map<String, PlanExpression> others = new HashMap<>(settled);
+      alike.forEach(name -> others.put(name, parameters.get(name)));
+      var _ = choose(new ParameterTrials(others, binder), alike, parameters, settled);
     }
     return settled;
+  }
+
+  private static int choose(
+      ParameterTrials trials,
+      List<String> alike,
+      Map<String, PlanExpression> parameters,
+      Map<String, PlanExpression> settled) {
+    int reading = best(trials, alike, parameters.get(alike.getFirst()).getArgumentsCount());
+    alike.forEach(name -> settled.put(name, parameters.get(name).getArguments(reading)));
+    return reading;
   }
 
   /** Numbers, lists and bytes are tried apart. */

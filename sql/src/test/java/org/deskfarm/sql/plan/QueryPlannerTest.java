@@ -215,6 +215,31 @@ class QueryPlannerTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum(coalesce(nullif(id, 2), $x) * $y)",
+        "sum(greatest(id - $y, $x))",
+        "sum(CASE WHEN id >= $x THEN 1 END * $y)",
+        "count(*) FILTER (id IN (SELECT $x UNION ALL SELECT $y))"
+      })
+  void aParameterWithNoTypeIsANumberWhereOneIsWanted(String item) {
+    Map<String, PlanExpression> untyped = new HashMap<>();
+    Map.of("x", "1.4", "y", "3")
+        .forEach(
+            (name, text) ->
+                untyped.put(
+                    name,
+                    QueryParameters.untyped(
+                        List.of(
+                            QueryParameters.typed("'" + text + "'"),
+                            QueryParameters.typed(text)))));
+    String select = "SELECT " + item + " FROM '/a'";
+
+    assertThat(TWINS.chain(TWINS.plan(select, untyped, Twins.Limits.SHUFFLED)).run())
+        .isEqualTo(TWINS.plain().run(select.replace("$x", "1.4").replace("$y", "3")));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"id::VARCHAR <> $x", "id / 2 > $x", "id::DECIMAL(9, 1) > $x"})
   void textThatLosesNothingIsTaken(String condition) {
     String count = "SELECT count(*) FROM '/a' WHERE " + condition;
