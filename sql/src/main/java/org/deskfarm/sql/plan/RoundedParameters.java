@@ -1,5 +1,6 @@
 package org.deskfarm.sql.plan;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.gson.JsonObject;
@@ -34,8 +35,8 @@ final class RoundedParameters {
       return;
     }
     List<String> texts =
-        parameters.keySet().stream().filter(name -> decimalsOf(parameters.get(name)) >= 0).toList();
-    Collection<List<String>> groups = texts.stream().collect(groupingBy(places::get)).values();
+        parameters.keySet().stream().filter(name -> decimalsOf(requireNonNull(parameters.get(name))) >= 0).toList();
+    Collection<List<String>> groups = texts.stream().collect(groupingBy(name -> requireNonNull(places.get(name)))).values();
     refuse(parameters, groups, new ParameterTrials(parameters, binder));
     // Texts that share a column keep each other's casts in the plan.
     if (groups.size() > 1) {
@@ -50,9 +51,9 @@ final class RoundedParameters {
     for (List<String> alike : groups) {
       String finest =
           alike.stream()
-              .max(Comparator.comparingInt(name -> decimalsOf(parameters.get(name))))
+              .max(Comparator.comparingInt(name -> decimalsOf(requireNonNull(parameters.get(name)))))
               .orElseThrow();
-      int decimals = decimalsOf(parameters.get(finest));
+      int decimals = decimalsOf(requireNonNull(parameters.get(finest)));
       long asText = decimals == 0 ? 0 : roundings(trials.with(alike, value -> value), decimals);
       if (asText > 0
           && asText
@@ -61,7 +62,7 @@ final class RoundedParameters {
                       .with(alike, value -> QueryParameters.asNumber(value).orElse(value))
                       .or(() -> trials.without(alike)),
                   decimals)) {
-        PlanExpression value = parameters.get(finest);
+        PlanExpression value = requireNonNull(parameters.get(finest));
         throw new RefusedStatementException(
             "$%s %s, which would be rounded to the type of the numbers beside it. Give it as a plain number, with no quotes and no zero in front."
                 .formatted(

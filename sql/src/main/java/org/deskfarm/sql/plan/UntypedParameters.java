@@ -1,5 +1,6 @@
 package org.deskfarm.sql.plan;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.gson.JsonObject;
@@ -13,7 +14,6 @@ import java.util.function.Function;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.sql.plan.ParameterTrials.Binding;
 import org.deskfarm.sql.plan.ParameterTrials.Cast;
-import org.deskfarm.sql.plan.ParameterTrials.Type;
 
 /**
  * Gives each {@link QueryParameters#untyped} parameter the reading that the statement wants: the
@@ -32,7 +32,7 @@ final class UntypedParameters {
       Function<Map<String, PlanExpression>, Optional<JsonObject>> binder) {
     List<String> untyped =
         parameters.keySet().stream()
-            .filter(name -> QueryParameters.isUntyped(parameters.get(name)))
+            .filter(name -> QueryParameters.isUntyped(requireNonNull(parameters.get(name))))
             .toList();
     if (untyped.isEmpty()) {
       return parameters;
@@ -44,7 +44,7 @@ final class UntypedParameters {
     List<List<String>> plain = new ArrayList<>();
     Collection<List<String>> groups =
         untyped.stream()
-            .collect(groupingBy(name -> List.of(places.get(name), outline(parameters.get(name)))))
+            .collect(groupingBy(name -> List.of(requireNonNull(places.get(name)), outline(requireNonNull(parameters.get(name))))))
             .values();
     for (List<String> alike : groups) {
       if (choose(trials, alike, parameters, settled) == 0) {
@@ -54,7 +54,7 @@ final class UntypedParameters {
     // DuckDB drops a call with a NULL, as in coalesce(paid, $1) * $2, and the casts within it.
     for (List<String> alike : groups.size() > 1 ? plain : List.<List<String>>of()) {
       Map<String, PlanExpression> others = new HashMap<>(settled);
-      alike.forEach(name -> others.put(name, parameters.get(name)));
+      alike.forEach(name -> others.put(name, requireNonNull(parameters.get(name))));
       var _ = choose(new ParameterTrials(others, binder), alike, parameters, settled);
     }
     return settled;
@@ -65,8 +65,8 @@ final class UntypedParameters {
       List<String> alike,
       Map<String, PlanExpression> parameters,
       Map<String, PlanExpression> settled) {
-    int reading = best(trials, alike, parameters.get(alike.getFirst()).getArgumentsCount());
-    alike.forEach(name -> settled.put(name, parameters.get(name).getArguments(reading)));
+    int reading = best(trials, alike, requireNonNull(parameters.get(alike.getFirst())).getArgumentsCount());
+    alike.forEach(name -> settled.put(name, requireNonNull(parameters.get(name)).getArguments(reading)));
     return reading;
   }
 
@@ -86,7 +86,8 @@ final class UntypedParameters {
       Binding binding = trials.with(names, value -> value.getArguments(tried)).orElse(null);
       if (binding == null) {
         continue;
-      } else if (kept == null || conversions(binding) < conversions(kept)) {
+      }
+      if (kept == null || conversions(binding) < conversions(kept)) {
         best = reading;
         kept = binding;
       } else if (conversions(binding) == conversions(kept)
@@ -105,8 +106,8 @@ final class UntypedParameters {
 
   /** A DOUBLE is read best from its text, and dates and the like have no other reading. */
   private static boolean converts(Cast cast) {
-    Type from = cast.from();
-    Type to = cast.to();
+    ParameterTrials.Type from = cast.from();
+    ParameterTrials.Type to = cast.to();
     if (from.isText() && to.isText()) {
       return from.list() != to.list();
     }
