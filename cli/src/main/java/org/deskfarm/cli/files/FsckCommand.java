@@ -56,7 +56,9 @@ public final class FsckCommand extends Subcommand implements Callable<Integer> {
   private static String text(FsckReport report) {
     var table = new TextTable("rl");
     table.row(report.getObjects(), "objects");
-    table.row(report.getUnderReplicated(), "under-replicated (fewer than three copies, counting those on absent PCs)");
+    table.row(
+        report.getUnderReplicated(),
+        "under-replicated (fewer than three copies, counting those on absent PCs)");
     table.row(report.getUnprotected(), "unprotected (waiting for parity)");
     if (report.getInOneSite() > 0) {
       table.row(report.getInOneSite(), "in one site (waiting for a copy in another)");

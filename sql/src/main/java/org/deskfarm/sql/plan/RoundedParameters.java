@@ -35,8 +35,11 @@ final class RoundedParameters {
       return;
     }
     List<String> texts =
-        parameters.keySet().stream().filter(name -> decimalsOf(requireNonNull(parameters.get(name))) >= 0).toList();
-    Collection<List<String>> groups = texts.stream().collect(groupingBy(name -> requireNonNull(places.get(name)))).values();
+        parameters.keySet().stream()
+            .filter(name -> decimalsOf(requireNonNull(parameters.get(name))) >= 0)
+            .toList();
+    Collection<List<String>> groups =
+        texts.stream().collect(groupingBy(name -> requireNonNull(places.get(name)))).values();
     refuse(parameters, groups, new ParameterTrials(parameters, binder));
     // Texts that share a column keep each other's casts in the plan.
     if (groups.size() > 1) {
@@ -51,7 +54,8 @@ final class RoundedParameters {
     for (List<String> alike : groups) {
       String finest =
           alike.stream()
-              .max(Comparator.comparingInt(name -> decimalsOf(requireNonNull(parameters.get(name)))))
+              .max(
+                  Comparator.comparingInt(name -> decimalsOf(requireNonNull(parameters.get(name)))))
               .orElseThrow();
       int decimals = decimalsOf(requireNonNull(parameters.get(finest)));
       long asText = decimals == 0 ? 0 : roundings(trials.with(alike, value -> value), decimals);

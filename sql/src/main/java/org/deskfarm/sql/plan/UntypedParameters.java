@@ -44,7 +44,12 @@ final class UntypedParameters {
     List<List<String>> plain = new ArrayList<>();
     Collection<List<String>> groups =
         untyped.stream()
-            .collect(groupingBy(name -> List.of(requireNonNull(places.get(name)), outline(requireNonNull(parameters.get(name))))))
+            .collect(
+                groupingBy(
+                    name ->
+                        List.of(
+                            requireNonNull(places.get(name)),
+                            outline(requireNonNull(parameters.get(name))))))
             .values();
     for (List<String> alike : groups) {
       if (choose(trials, alike, parameters, settled) == 0) {
@@ -65,8 +70,10 @@ final class UntypedParameters {
       List<String> alike,
       Map<String, PlanExpression> parameters,
       Map<String, PlanExpression> settled) {
-    int reading = best(trials, alike, requireNonNull(parameters.get(alike.getFirst())).getArgumentsCount());
-    alike.forEach(name -> settled.put(name, requireNonNull(parameters.get(name)).getArguments(reading)));
+    int reading =
+        best(trials, alike, requireNonNull(parameters.get(alike.getFirst())).getArgumentsCount());
+    alike.forEach(
+        name -> settled.put(name, requireNonNull(parameters.get(name)).getArguments(reading)));
     return reading;
   }
 
