@@ -87,4 +87,5 @@ With 800 queued jobs, ten simulated seconds allocated 40.6 GB, and 42 times as m
 - A group of outputs that has no other holder is looked at whenever that one comes or goes.
 - An overtaken read keeps its thread until its stream ends: one for each holder at most.
 - The loop writes its own log lines. If that disk hangs, the peer falls silent and its work moves.
-- A new leader still enters all winners in one action. No action took over 0.4 s in a modelled night of 182,000 maps whose leader was killed.
+- A new leader still enters all winners in one action, and a new seat loads its snapshot in one. **The model was wrong about this:** its longest action took 0.4 s with 182,000 maps, where real successors took 3 to 7 s. Up to 11 new seats in a run counted as away, and leaders were given up with no fault. `LongActionsTest` is expected to fail.
+  Pulses on a session's link could bridge the loading, as they do between seats. Why they didn't save those leaders is not known.
