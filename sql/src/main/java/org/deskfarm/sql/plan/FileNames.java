@@ -162,11 +162,10 @@ public final class FileNames {
     } else if (ParsedStatement.word(star, "alias").matches("(?s).*\\\\[1-9].*")) {
       throw RefusedStatementException.unsupported("filename beside a pattern that renames columns");
     }
-    String columns = "SELECT COLUMNS(lambda name: regexp_matches(name, %s))";
-    return SyntaxTrees.items(trees.parse(columns.formatted(SqlText.literal(text.getAsString()))))
-        .get(0)
-        .getAsJsonObject()
-        .get("expr");
+    String columns =
+        "SELECT COLUMNS(lambda name: regexp_matches(name, %s))"
+            .formatted(SqlText.literal(text.getAsString()));
+    return SyntaxTrees.items(trees.parse(columns)).get(0).getAsJsonObject().get("expr");
   }
 
   /** In lower case, or empty unless it is a name that stands alone. */
