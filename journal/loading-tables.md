@@ -45,3 +45,9 @@ The list of loads stays in the commit's record, since the catalogue holds it any
 By its header alone, `id,amount` beside `id,paid` is as likely a second table as a renamed column. A share of the declared columns can't tell them apart, and would refuse `agents.csv` beside `claims.csv`.
 `OddHeaders` wants a witness: an earlier file whose name differs only in digits, or a header that is mostly the same, while this one has an undeclared column in its place. A branch that has never had a late column passes.
 Headers come from the put's judges, so no file is opened twice. **Not caught:** a new series with two columns, one of them renamed beyond recognition.
+
+## What a second tester found
+
+Thirty minutes gave seven bugs in this design, three of them new. Each was a guess that had too little behind it: one table as the only origin, one file as proof of a move, a share of columns as proof of a renaming.
+One stays open, `old_table_still_ignores_corrected_option`. Nothing that 0.6.0 stored says how a file was read, and the table's rows can't tell, since they may have been corrected.
+Also seen: Parquet's `BIGINT` beyond 2^53 is rounded into a `DOUBLE` column, as the same number in a CSV file is.

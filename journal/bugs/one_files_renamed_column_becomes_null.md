@@ -10,4 +10,4 @@
 
 **Test.** `DeclaredColumnsIT.soIsOneFileOfADay`.
 
-**Cost.** A second table that shares most columns with the first, and has an undeclared one in place of a declared one, is refused. Declare that one too.
+**Cost.** A new second table that shares most columns with the first, and has an undeclared one in place of a declared one, is refused. Declare that one too.

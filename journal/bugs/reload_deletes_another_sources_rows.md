@@ -6,7 +6,7 @@
 
 **Cause.** A loaded file was known only by its name below the source.
 
-**Fix.** A changed file whose whole path differs from the loaded one's is refused. It is taken for the same only if another file has kept its size and time of writing, as after a move, or with `--mounted .`. See [loading tables](../loading-tables.md).
+**Fix.** A changed file whose whole path differs from the loaded one's is refused. It is taken for the same only if other files show a move, or with `--mounted .`. See [loading tables](../loading-tables.md).
 
 **Test.** `TableLoadingIT.aReloadTakesNoOtherSourcesRowsButFollowsOneThatHasMoved`.
 

@@ -75,6 +75,23 @@ final class DeclaredColumnsIT extends InOwnFolders {
     assertAnswer(SUM, "4,4");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aTableThatIsMuchLikeAnotherMayLackIt(int since) throws Exception {
+    for (int day = 1; day <= 3; day++) {
+      file("src/2026-01-0" + day + "/claims.csv", "id,line,paid\n1,motor,10\n");
+      if (day >= since) {
+        file("src/2026-01-0" + day + "/premiums.csv", "id,line,premium\n1,motor,5\n");
+      }
+      if (day == 2 && since == 2) {
+        run("sync", local("src"), "~/t", "--settle=0s");
+        Files.move(local("src"), local("archived"));
+      }
+    }
+    load("sync");
+    assertAnswer("SELECT sum(paid) FROM '~/t'", "30");
+  }
+
   @Test
   void otherTablesOfADayEmptyDaysAndCorrectionsOfOldFilesMayLackIt() throws Exception {
     file("src/agents.csv", "id,name\n7,Ann\n");

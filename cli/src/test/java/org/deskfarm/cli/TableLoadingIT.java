@@ -229,6 +229,75 @@ final class TableLoadingIT extends InOwnFolders {
     assertAnswer(ROWS, "1,12; 2,22");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aUnionLoadsNoBranchsFilesAgain(boolean declared) throws Exception {
+    file("src/2026/2026-12-31.csv", HEADER + "1,10\n");
+    file("src/2027/2027-01-01.csv", HEADER + "2,20\n");
+    for (String year : List.of("2026", "2027")) {
+      if (declared || year.equals("2026")) {
+        run("sql", "CREATE TABLE '~/y" + year + "' (id BIGINT, paid BIGINT)");
+      }
+      run("sync", local("src/" + year), "~/y" + year, "--settle=0s");
+    }
+    run("sql", "CREATE TABLE '~/t' AS FROM '~/y2026' UNION ALL FROM '~/y2027'");
+    if (declared) {
+      sync();
+    } else {
+      assertThatThrownBy(this::sync).hasMessageContaining("rows that no sync loaded");
+    }
+    assertAnswer(ROWS, "1,10; 2,20");
+  }
+
+  @Test
+  void aLogAboveTheSourceCountsToo() throws Exception {
+    create("id BIGINT, paid BIGINT");
+    for (String log : List.of("delta/_delta_log/0.json", "berg/metadata/v1.metadata.json")) {
+      String data = log.substring(0, log.indexOf('/')) + "/data";
+      file(log, "{}");
+      file(data + "/a.csv", HEADER + "1,10\n");
+      assertThatThrownBy(() -> syncFrom(data)).hasMessageContaining("says which");
+    }
+  }
+
+  @Test
+  void oneCopiedFileDoesNotShowThatTheSourceHasMoved() throws Exception {
+    create("id BIGINT, paid BIGINT");
+    for (int day = 1; day <= 2; day++) {
+      file("day" + day + "/claims.csv", HEADER + day + "," + "1".repeat(day) + "\n");
+      Files.setLastModifiedTime(file("day" + day + "/nil.csv", HEADER), FileTime.fromMillis(1234));
+    }
+    syncFrom("day1");
+    assertThatThrownBy(() -> syncFrom("day2", "--reload")).hasMessageContaining("another folder");
+    assertAnswer(ROWS, "1,1");
+  }
+
+  @Test
+  void optionsAreKeptThroughArchivingAndCanBeCorrectedInARemadeTable() throws Exception {
+    create("id BIGINT, paid BIGINT");
+    file("src/2026-05-01.csv", HEADER + "1,-999\n");
+    sync("--null=-999");
+    Files.delete(local("src/2026-05-01.csv"));
+    file("src/2026-05-02.csv", HEADER + "2,-999\n3,-1\n");
+    sync("--keep-options");
+    assertAnswer(ROWS, "1,; 2,; 3,-1");
+
+    run("sql", "CREATE OR REPLACE TABLE '~/t' AS FROM '~/t'");
+    assertThatThrownBy(() -> sync("--null=-999", "--null=-1")).hasMessageContaining("another name");
+    run("sql", "DELETE FROM '~/t' WHERE id > 1");
+    Files.move(local("src/2026-05-02.csv"), local("src/2026-05-02-again.csv"));
+    sync("--null=-999", "--null=-1", "--keep-both");
+    assertAnswer(ROWS, "1,; 2,; 3,");
+  }
+
+  @Test
+  void noTableIsMadeOfAnAmbiguousColumn() throws Exception {
+    put("months/jan.csv", HEADER + "1,8\n2,200\n");
+    put("months/feb.csv", HEADER + "3,NA\n");
+    assertThatThrownBy(() -> run("sql", "CREATE TABLE '~/t' AS FROM '~/months'"))
+        .hasMessageContainingAll("paid", "--null");
+  }
+
   @Test
   void aDayMayHaveMoreNamesThanAJob() throws Exception {
     create("id BIGINT, paid BIGINT");

@@ -91,7 +91,7 @@ public final class DeclaredColumns {
   /** Notes the header of a file which is in the folder already. */
   public synchronized void addStored(String path, List<String> header) {
     addOther(path, header);
-    var _ = headers.add(path, ColumnNames.withoutLayout(header));
+    headers.addStored(path, ColumnNames.withoutLayout(header));
   }
 
   private void addOther(String path, List<String> header) {

@@ -1,6 +1,7 @@
 package org.deskfarm.client.put;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,13 @@ final class OddHeaders {
   private final Map<String, Map<Set<String>, String>> series = new HashMap<>();
 
   private final Map<List<String>, Set<String>> shared = new HashMap<>();
+
+  private final Set<Set<String>> stored = new HashSet<>();
+
+  /** For a file that the folder has already. */
+  void addStored(String path, List<String> columns) {
+    stored.add(add(path, columns));
+  }
 
   /** Gives its columns. */
   Set<String> add(String path, List<String> columns) {
@@ -53,10 +61,16 @@ final class OddHeaders {
         return other.getValue();
       }
     }
-    for (var other : (day == Days.UNDATED ? undated : dated).entrySet()) {
+    Map<Set<String>, String> firsts = day == Days.UNDATED ? undated : dated;
+    int firstDay = Days.of(firsts.getOrDefault(header, path));
+    for (var other : firsts.entrySet()) {
       Set<String> model = other.getKey();
       if (model.contains(column) && Days.of(other.getValue()) <= day) {
-        boolean alike = 2 * header.stream().filter(model::contains).count() > model.size();
+        // A header that came with the other, or that was taken before, is another table's.
+        boolean alike =
+            Days.of(other.getValue()) < firstDay
+                && !stored.contains(header)
+                && 2 * header.stream().filter(model::contains).count() > model.size();
         if (header.stream()
             .filter(own -> !own.isEmpty() && !model.contains(own) && !declared.contains(own))
             .anyMatch(own -> alike || (header.size() == model.size() && own.contains(column)))) {

@@ -36,7 +36,8 @@ final class Forerunners {
       Collection<LoadedFile> lacked,
       String top,
       SyncOptions options,
-      FileDigests digests) {
+      FileDigests digests)
+      throws IOException {
     this.top = top;
     this.digests = digests;
     keepsBoth = options.missing() == SyncOptions.Missing.KEEP_BOTH;
@@ -47,7 +48,10 @@ final class Forerunners {
         .forEach(recurring::add);
     for (LoadedFile file : lacked) {
       if (file.getSize() > 0) {
-        byDigest.computeIfAbsent(file.getDigest(), _ -> new ArrayList<>()).add(file);
+        // Only by another name can a table that was made anew have it with other options.
+        if (!keepsBoth || file.getNumber() != 0 || LoadPlan.isReadAlike(file, options)) {
+          byDigest.computeIfAbsent(file.getDigest(), _ -> new ArrayList<>()).add(file);
+        }
         sizes.add(file.getSize());
         byDay.putIfAbsent(Days.of(file.getName()), file);
         if (file.getName().contains("/")) {

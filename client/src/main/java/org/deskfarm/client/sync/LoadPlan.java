@@ -83,7 +83,7 @@ final class LoadPlan {
     // A file that was synced from another folder, above or below this one, has another name.
     names.forEach(name -> claim(name, byPlace.get(placeOf(name)), lacked));
     names.forEach(name -> claim(name, loaded.get(name), lacked));
-    hasMoved = options.mounted().contains("") || listing.files.stream().anyMatch(this::hasMoved);
+    hasMoved = options.mounted().contains("") || hasMoved(listing);
     forerunners = new Forerunners(loaded.values(), lacked.values(), top, options, digests);
 
     Map<String, IOException> logs = listing.logsOfTables(top);
@@ -107,7 +107,7 @@ final class LoadPlan {
         }
       }
     }
-    readings = settledReadings();
+    readings = settledReadings(loaded);
   }
 
   String keyOf(String name) {
@@ -161,14 +161,22 @@ final class LoadPlan {
     }
   }
 
-  private boolean hasMoved(SourceFile.Rereadable file) {
-    LoadedFile old = earlier(file.name());
-    return old != null
-        && isFromElsewhere(file, old)
-        && file.writtenNanos() != 0
-        && file.writtenNanos() == old.getModified()
-        && file.size() == old.getSize()
-        && file.size() > 0;
+  /** One of its files is the very one that was loaded, or each is a copy that has kept its time. */
+  private boolean hasMoved(SourceListing listing) {
+    boolean copies = true;
+    for (SourceFile.Rereadable file : listing.files) {
+      LoadedFile old = earlier(file.name());
+      if (old != null && isFromElsewhere(file, old)) {
+        if (old.getStamp() == Digests.of(file.version())) {
+          return true;
+        }
+        copies &=
+            file.writtenNanos() != 0
+                && file.writtenNanos() == old.getModified()
+                && file.size() == old.getSize();
+      }
+    }
+    return copies;
   }
 
   private boolean isFromElsewhere(SourceFile.Rereadable file, LoadedFile old) {
@@ -192,9 +200,7 @@ final class LoadPlan {
       boolean stamped = old.getStamp() == Digests.of(file.version());
       boolean sameBytes =
           (stamped && !options.verify() && !file.mayChangeUnseen()) || digests.match(file, old);
-      if (sameBytes
-          && (!old.hasOptions()
-              || options.put().readings().giveRowsOf(TextOptions.parseFrom(old.getOptions())))) {
+      if (sameBytes && isReadAlike(old, options)) {
         unchanged++;
         if (isFromElsewhere(file, old) ? hasMoved : !stamped || !old.hasOptions()) {
           step.touched.add(file);
@@ -212,6 +218,11 @@ final class LoadPlan {
     step.due.add(file);
   }
 
+  static boolean isReadAlike(LoadedFile old, SyncOptions options) throws IOException {
+    return !old.hasOptions()
+        || options.put().readings().giveRowsOf(TextOptions.parseFrom(old.getOptions()));
+  }
+
   private IOException changed(SourceFile.Rereadable file, LoadedFile old, boolean sameBytes) {
     String what =
         sameBytes
@@ -226,29 +237,34 @@ final class LoadPlan {
                 : ". --reload replaces its rows, and so discards any corrections to them"));
   }
 
-  /** As in a folder, a file follows the one that it replaces, or else the source's latest. */
-  private PutReadings settledReadings() throws IOException {
+  /**
+   * As in a folder, a file follows the one that it replaces, or else the latest: the source's own,
+   * if it still has any.
+   */
+  private PutReadings settledReadings(Map<String, LoadedFile> loaded) throws IOException {
     List<SourceFile.Rereadable> due = dueOf(steps.keySet());
-    Stream<Map.Entry<String, LoadedFile>> latest =
-        earlier.entrySet().stream()
+    Map<String, LoadedFile> models = new TreeMap<>();
+    (earlier.isEmpty() ? loaded : earlier)
+        .entrySet().stream()
             .filter(each -> each.getValue().hasOptions())
             .max(
                 Map.Entry.<String, LoadedFile>comparingByValue(
                         Comparator.comparingLong(LoadedFile::getNumber))
                     .thenComparing(Map.Entry.comparingByKey()))
-            .stream();
-    Set<String> models = new HashSet<>(latest.map(Map.Entry::getKey).toList());
-    due.forEach(file -> models.add(file.name()));
-    var opened = OpenedFiles.newBuilder().setBase(table);
-    for (String name : models) {
-      LoadedFile old = earlier(name);
+            .ifPresent(latest -> models.put(latest.getKey(), latest.getValue()));
+    for (SourceFile.Rereadable file : due) {
+      LoadedFile old = earlier(file.name());
       if (old != null && old.hasOptions()) {
-        opened
-            .addFilesBuilder()
-            .setPath(Paths.join(table, name))
-            .getManifestBuilder()
-            .setReading(TextOptions.parseFrom(old.getOptions()));
+        models.put(file.name(), old);
       }
+    }
+    var opened = OpenedFiles.newBuilder().setBase(table);
+    for (var model : models.entrySet()) {
+      opened
+          .addFilesBuilder()
+          .setPath(Paths.join(table, model.getKey()))
+          .getManifestBuilder()
+          .setReading(TextOptions.parseFrom(model.getValue().getOptions()));
     }
     return options.put().readings().settled(due, opened.build());
   }

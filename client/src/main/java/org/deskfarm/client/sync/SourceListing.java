@@ -1,5 +1,6 @@
 package org.deskfarm.client.sync;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,8 +63,11 @@ public final class SourceListing {
   /**
    * By folder, why a reader of it would refuse its files: something there says that not all count.
    */
-  Map<String, IOException> logsOfTables(String top) {
+  Map<String, IOException> logsOfTables(String top) throws IOException {
     Map<String, List<String>> signs = new HashMap<>();
+    if (root != null) {
+      signs.put("", logsAbove(root.toRealPath()));
+    }
     for (SourceFile file : files) {
       List<String> names = Paths.names(file.name());
       List<String> above =
@@ -85,6 +89,21 @@ public final class SourceListing {
             logs.put(folder, new IOException(objection));
           }
         });
+    return logs;
+  }
+
+  private static List<String> logsAbove(Path top) {
+    List<String> logs = new ArrayList<>();
+    for (Path above = top.getParent(); above != null; above = above.getParent()) {
+      File[] versions = above.resolve(InputNames.ICEBERG_FOLDER).toFile().listFiles();
+      Stream.concat(
+              InputNames.TABLE_LOGS.stream()
+                  .map(above::resolve)
+                  .map(Path::toFile)
+                  .filter(File::exists),
+              Stream.ofNullable(versions).flatMap(Stream::of))
+          .forEach(log -> logs.add(log.getPath().replace(File.separatorChar, '/')));
+    }
     return logs;
   }
 

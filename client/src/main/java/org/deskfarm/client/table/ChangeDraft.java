@@ -3,7 +3,6 @@ package org.deskfarm.client.table;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -91,19 +90,20 @@ final class ChangeDraft {
                 .formatted(create.path(), key.getName(), SqlTypes.spell(SqlTypes.of(key))));
       }
     }
-    LoadLedger.inherited(names, table.definition(), old, tablesIn(source(rows)))
+    List<QueryTable> read = source(rows).getTablesList();
+    LoadLedger.inherited(names, table.definition(), old, read, declaredAmong(read))
         .ifPresent(change::setLoads);
     return submit(table, Insertion.of(rows), List.of(), erased, change)
         .setReplace(create.replaces())
         .build();
   }
 
-  /** The declared ones. */
-  private List<StoredTable> tablesIn(QueryPlan query) throws IOException, InterruptedException {
-    List<StoredTable> declared = new ArrayList<>();
-    for (QueryTable read : query.getTablesList()) {
+  private Map<String, StoredTable> declaredAmong(List<QueryTable> tables)
+      throws IOException, InterruptedException {
+    Map<String, StoredTable> declared = new HashMap<>();
+    for (QueryTable read : tables) {
       try {
-        declared.add(open(read.getPath()));
+        declared.put(read.getPath(), open(read.getPath()));
       } catch (NotATable _) {
         // It is a folder of files.
       }

@@ -3,8 +3,7 @@ package org.deskfarm.client.table;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.Collection;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.wire.LoadedFile;
 import org.deskfarm.format.wire.LoadedFiles;
+import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.TableDefinition;
 import org.deskfarm.format.wire.TableFile;
 import org.deskfarm.format.wire.TableHead;
@@ -60,48 +60,62 @@ public record LoadLedger(TableHead head, Map<String, LoadedFile> loaded) {
   }
 
   /**
-   * A table that is another made anew has that one's rows, so a sync mustn't load them again. That
-   * other is the one which it replaces, or else the one of which it keeps most columns.
+   * A table that is others made anew has their rows, so a sync mustn't load them again. Those are
+   * the one that it replaces, and any with much the same columns.
    *
-   * @param read the declared tables that its query reads
+   * @param read what its query reads
+   * @param declared those of them that are declared tables, by their paths
    */
   static Optional<LoadedFiles> inherited(
       Names names,
       TableDefinition made,
       @Nullable StoredTable replaced,
-      Collection<StoredTable> read)
+      List<QueryTable> read,
+      Map<String, StoredTable> declared)
       throws IOException, InterruptedException {
-    Optional<StoredTable> origin =
-        read.stream()
-            .filter(each -> each.head().getLoadCommitsCount() > 0)
-            .filter(each -> isVersionOf(replaced, each) || shareKept(made, each) > 0.5)
-            .max(
-                Comparator.comparing((StoredTable each) -> isVersionOf(replaced, each))
-                    .thenComparingDouble(each -> shareKept(made, each))
-                    .thenComparingLong(each -> each.head().getCommit())
-                    .thenComparing(StoredTable::path));
-    if (origin.isEmpty()) {
+    List<StoredTable> origins = new ArrayList<>();
+    boolean unloadedRows = false;
+    for (QueryTable each : read) {
+      StoredTable table = declared.get(each.getPath());
+      boolean loaded = table != null && table.head().getLoadCommitsCount() > 0;
+      if (table != null && loaded && (isVersionOf(replaced, table) || areAlike(made, each))) {
+        origins.add(isVersionOf(replaced, table) ? 0 : origins.size(), table);
+      } else {
+        unloadedRows |= areAlike(made, each);
+      }
+    }
+    // With no list, its first sync is refused.
+    if (origins.isEmpty() || (unloadedRows && !isVersionOf(replaced, origins.getFirst()))) {
       return Optional.empty();
     }
-    var files = LoadedFiles.newBuilder();
-    of(names, origin.get())
-        .loaded
-        .values()
-        .forEach(file -> files.addFiles(file.toBuilder().clearNumber()));
-    return Optional.of(files.build());
+    Map<String, LoadedFile> files = new TreeMap<>();
+    for (StoredTable origin : origins) {
+      for (LoadedFile file : of(names, origin).loaded.values()) {
+        LoadedFile namesake = files.get(file.getName());
+        // A sync still knows it by its place.
+        String name =
+            namesake == null || namesake.getPlace() == file.getPlace()
+                ? file.getName()
+                : file.getName() + " of " + origin.path();
+        files.putIfAbsent(name, file.toBuilder().setName(name).clearNumber().build());
+      }
+    }
+    return Optional.of(LoadedFiles.newBuilder().addAllFiles(files.values()).build());
   }
 
   private static boolean isVersionOf(@Nullable StoredTable table, StoredTable other) {
     return table != null && table.head().getLineage().getId() == other.head().getLineage().getId();
   }
 
-  private static double shareKept(TableDefinition made, StoredTable origin) {
-    List<String> old = namesOf(origin.head().getDefinition());
-    return (double) old.stream().filter(namesOf(made)::contains).count() / old.size();
-  }
-
-  private static List<String> namesOf(TableDefinition table) {
-    return ColumnNames.withoutLayout(
-        table.getColumnsList().stream().map(TypedColumn::getName).toList());
+  /** Whether they share most of the columns of each. */
+  private static boolean areAlike(TableDefinition made, QueryTable read) {
+    List<String> own =
+        ColumnNames.withoutLayout(
+            made.getColumnsList().stream().map(TypedColumn::getName).toList());
+    long shared =
+        read.getColumnsList().stream()
+            .filter(column -> own.contains(ColumnNames.withoutLayout(column.getName())))
+            .count();
+    return 2 * shared > Math.max(own.size(), read.getColumnsCount());
   }
 }

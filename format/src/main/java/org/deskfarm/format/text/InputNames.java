@@ -45,11 +45,10 @@ public final class InputNames {
       Pattern.compile(
           "(?is).*[:\\uF03A](Zone\\.Identifier|SmartScreen|encryptable)([:\\uF03A]\\$DATA)?");
 
-  /** Shortcuts, editors' backups and unfinished downloads: each stands for data that isn't read. */
+  /** Shortcuts, Office's backups and unfinished downloads: each stands for data that isn't read. */
   private static final Set<String> STAND_IN_EXTENSIONS =
       Set.of(
           ".lnk",
-          ".bak",
           ".xlk",
           ".wbk",
           ".crdownload",
@@ -128,6 +127,8 @@ public final class InputNames {
         name.startsWith("_")
             || name.startsWith(".")
             || name.endsWith("~")
+            // A partition's value may end in anything.
+            || (extension.equals(".bak") && name.indexOf('=') < 0)
             || (name.startsWith("#") && name.endsWith("#"))
             || SERVERS_FOLDERS.contains(lower)
             || (isAdded(extension) && TWO_EXTENSIONS.matcher(name).matches());

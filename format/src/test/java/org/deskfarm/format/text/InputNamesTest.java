@@ -27,6 +27,7 @@ class InputNamesTest {
     "#claims.csv#, HIDDEN",
     "#1 claims.csv, INPUT",
     "claims.bak.csv, INPUT",
+    "site=old.bak, INPUT",
     "_SUCCESS, LITTER",
     ".part-00000.crc, LITTER",
     "Thumbs.db, LITTER",

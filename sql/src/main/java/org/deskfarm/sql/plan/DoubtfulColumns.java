@@ -135,14 +135,17 @@ public final class DoubtfulColumns {
   }
 
   /**
+   * Returns why the answer can't be stored, if it has a doubtful column.
+   *
    * @param trial plans the {@link LabelledStatement}, in which no written cast is compared
    */
-  static void refuseMisuse(ReadPlan plan, String statement, Supplier<ReadPlan> trial) {
+  static Optional<String> refuseMisuse(ReadPlan plan, String statement, Supplier<ReadPlan> trial) {
     var columns = new DoubtfulColumns(plan, statement);
     throwFor(columns.misused);
     if (columns.castAndCompared != null && !isSound(trial, statement)) {
       throwFor(columns.castAndCompared);
     }
+    return columns.ofAnswer(plan).findFirst().map(Doubted::refusal);
   }
 
   /**
@@ -171,10 +174,12 @@ public final class DoubtfulColumns {
   }
 
   private Stream<Doubted> ofUnion(ReadPlan read) {
-    return Stream.concat(
-            Stream.ofNullable(misused),
-            read.plan().getResultsList().stream().flatMap(each -> Stream.ofNullable(of(each))))
+    return Stream.concat(Stream.ofNullable(misused), ofAnswer(read))
         .filter(doubt -> doubt.refusal.endsWith(UNITED));
+  }
+
+  private Stream<Doubted> ofAnswer(ReadPlan read) {
+    return read.plan().getResultsList().stream().flatMap(each -> Stream.ofNullable(of(each)));
   }
 
   private static boolean isSound(Supplier<ReadPlan> trial, String statement) {
@@ -206,8 +211,6 @@ public final class DoubtfulColumns {
     if (!plan.getUnstorable().isEmpty()) {
       throw new RefusedStatementException(plan.getUnstorable());
     }
-    var columns = new DoubtfulColumns(new ReadPlan(plan, Set.of()), "");
-    plan.getResultsList().forEach(column -> throwFor(columns.of(column)));
   }
 
   /** DuckDB says that there is no sum(VARCHAR), but not why a column is one. */

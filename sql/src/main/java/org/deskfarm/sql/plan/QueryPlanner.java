@@ -145,7 +145,7 @@ public final class QueryPlanner implements AutoCloseable {
       Supplier<String> labelled =
           () -> new LabelledStatement(trees(), bound, Set.of()).trial(Map.of(), Set.of());
       Supplier<ReadPlan> trial = () -> read(labelled.get(), bare.toBuilder());
-      DoubtfulColumns.refuseMisuse(read, statement, trial);
+      DoubtfulColumns.refuseMisuse(read, statement, trial).ifPresent(plan::setUnstorable);
       if (EmptyColumns.unites(read.plan())) {
         DoubtfulColumns.refuseMisuseOfUnited(
                 read, trial, () -> EmptyColumns.unitesWithText(labelled.get(), trees()))

@@ -75,7 +75,7 @@ class TypeLawsTest {
           files.stream()
               .map(file -> file.stream().flatMap(List::stream).toList())
               .anyMatch(file -> count(file, "[0-9.]+") >= count(file, "[a-zG]+") + 3);
-      if (fileOfNumbers) {
+      if (fileOfNumbers && whole.equals("VARCHAR 0")) {
         assertThat(verdictOfFiles(files)).as("files %s", files).isNotEqualTo("VARCHAR 0");
       } else {
         assertThat(verdictOfFiles(files)).as("files %s", files).isEqualTo(whole);
