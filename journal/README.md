@@ -290,3 +290,5 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [Users' text among ours](users-text.md)
 - [What drivers are told, and what their values mean](drivers-promises.md)
 - [Reports that name the right cause](truthful-reports.md)
+- [Settling the columns that a path gives](columns-from-paths.md)
+- [Long statements](long-statements.md)
