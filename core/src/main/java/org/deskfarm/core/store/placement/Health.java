@@ -23,6 +23,8 @@ public record Health(
     /** One or two more departures could end it. */
     BARE,
     THIN,
+    /** A third of the PCs are away, and more may be going. */
+    WORN,
     AMPLE;
 
     /** {@code spare} of the group's other blocks are present beyond those that a rebuild reads. */
@@ -33,7 +35,10 @@ public record Health(
       if (spare <= width / 8) {
         return BARE;
       }
-      return spare <= width / 3 ? THIN : AMPLE;
+      if (spare <= width / 3) {
+        return THIN;
+      }
+      return spare <= width * 2 / 3 ? WORN : AMPLE;
     }
   }
 
@@ -68,9 +73,10 @@ public record Health(
         : null;
   }
 
+  /** A result's last copy is saved early: rebuilds can't keep up with a morning's departures. */
   private boolean nearlyOutOfReach() {
     return present == 1
-        ? cover != Cover.AMPLE
+        ? cover != Cover.AMPLE && (cover != Cover.WORN || demand == Demand.RESULT)
         : present == 2 && copies > fewest && cover == Cover.NONE && demand == Demand.RESULT;
   }
 }

@@ -105,7 +105,10 @@ final class Recipients {
         ready =
             members.confined(staying) ? member -> shares.linkIsFree(member, loop.now()) : _ -> true;
       }
-      return targets.forCopy(id, nearby, eligible, ready);
+      ParityGroup thin = need == Need.THIN_COVER ? table.group(id) : null;
+      return thin == null
+          ? targets.forCopy(id, nearby, eligible, ready)
+          : targets.forMorning(id, thin, underway.targets(thin.data()), eligible, ready);
     }
     if (need == Need.PARITY && table.copies(id) > 0) {
       eligible =

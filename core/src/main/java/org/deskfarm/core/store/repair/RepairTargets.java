@@ -3,6 +3,7 @@ package org.deskfarm.core.store.repair;
 import static org.deskfarm.core.store.state.AvailabilityHistory.staysByDay;
 import static org.deskfarm.format.Replication.COPIES;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -91,6 +92,15 @@ final class RepairTargets {
    */
   @Nullable Member forCopy(
       long id, boolean nearby, Predicate<Member> eligible, Predicate<Member> ready) {
+    return forCopy(id, nearby, List.of(), eligible, ready);
+  }
+
+  private @Nullable Member forCopy(
+      long id,
+      boolean nearby,
+      List<PeerRecord> ofItsGroup,
+      Predicate<Member> eligible,
+      Predicate<Member> ready) {
     boolean mapOutput = table.kind(id) == ObjectPurpose.MAP_OUTPUT;
     List<Member> present = locator.present(id);
     var holders = new Spread(table.holders(id));
@@ -121,6 +131,7 @@ final class RepairTargets {
     int live = mapOutput ? COPIES : 0;
     boolean coveredByDay = table.anyHolder(id, AvailabilityHistory::staysByDay);
     boolean enoughFloors = staying.floors() > 1 && table.kind(id) != ObjectPurpose.CODE;
+    var group = new Spread(ofItsGroup);
     ToIntFunction<Member> placeCost =
         member -> {
           if (nearby || mapOutput) {
@@ -143,11 +154,30 @@ final class RepairTargets {
                 placeCost.applyAsInt(member),
                 holders.onSwitch(member.peer) + live * sources.onSwitch(member.peer),
                 mapOutput && !placer.depots.includes(member.peer) ? 1 : 0,
+                ofItsGroup.isEmpty() || staysByDay(member.peer) ? 0 : 1,
+                group.onPeer(member.peer),
                 mapOutput
                     ? 0
                     : balance.avoided(member) ? 2 : coveredByDay || staysByDay(member.peer) ? 0 : 1,
                 ready.test(member) ? 0 : 1),
         Member.Load.of(table.kind(id)));
+  }
+
+  /**
+   * A morning's rescue goes to a peer that stays by day and has little of the group, however full
+   * its disk. The emptiest would get them all, and leave with more than parity can stand in for.
+   *
+   * @param coming the peers that more of the group is on its way to
+   */
+  @Nullable Member forMorning(
+      long id,
+      ParityGroup group,
+      List<PeerRecord> coming,
+      Predicate<Member> eligible,
+      Predicate<Member> ready) {
+    List<PeerRecord> ofItsGroup = new ArrayList<>(coming);
+    group.all().forEach(block -> ofItsGroup.addAll(table.holders(block)));
+    return forCopy(id, true, ofItsGroup, eligible, ready);
   }
 
   /**

@@ -1,7 +1,9 @@
 package org.deskfarm.core.store.repair;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.deskfarm.core.store.leader.FakeOffice.CHUNK_BYTES;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import org.deskfarm.format.wire.StoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three quarters of the PCs go within a minute, as their owners sit down. */
 class MorningTest {
@@ -36,13 +39,56 @@ class MorningTest {
     assertThat(office.copiesOnDisks()).isLessThanOrEqualTo(6 * (200 + chunks));
   }
 
+  /** A rebuild reads a whole group, so those of many chunks would end after parity had gone. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void fewChunksOfAnOutputLoseTheirLastHolderIfThereIsTimeToCopyThem(long seed) {
+    var office = new FakeOffice(64, seed);
+    office.putProtected("/claims", 200);
+    List<Long> output = office.publishProtected("/risk", 64);
+
+    for (FakePeer peer : leavers(office)) {
+      peer.leave();
+      office.run(10_000);
+      assertThat(output)
+          .filteredOn(id -> office.leader().presentHolders(id).isEmpty())
+          .hasSizeLessThanOrEqualTo(2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void rescuesAreNotHeapedOnTheFewEmptyDisks(long seed) {
+    var office = new FakeOffice(64, seed);
+    office.putProtected("/claims", 200);
+    List<Long> output = office.publishProtected("/risk", 64);
+    List<FakePeer> leavers = leavers(office);
+    List<FakePeer> roomy = office.peers.stream().filter(not(leavers::contains)).limit(3).toList();
+    // No copy is moved to them beside a job.
+    office.leader().shuffling(true);
+    office.peers.forEach(
+        peer -> peer.diskBytes = (roomy.contains(peer) ? 10_000 : 100) * CHUNK_BYTES);
+
+    for (FakePeer peer : leavers) {
+      peer.leave();
+      office.run(10_000);
+    }
+
+    assertThat(roomy)
+        .allSatisfy(
+            peer ->
+                assertThat(output)
+                    .filteredOn(peer.disk::containsKey)
+                    .hasSizeLessThanOrEqualTo(output.size() / 4));
+  }
+
   @Test
   void theNewestPutsAndWhatWasReadAreInDemandUnderANewLeaderToo() {
     var office = new FakeOffice(8, 1);
     long read = office.put("/read", 2).getFirst();
     long unread = office.put("/unread", 2).getFirst();
     office.ask(StoreRequest.newBuilder().setLocate(Locate.newBuilder().addObjects(read)));
-    long fill = 8 * Demands.PUT_BYTES_PER_PEER / FakeOffice.CHUNK_BYTES + 1;
+    long fill = 8 * Demands.PUT_BYTES_PER_PEER / CHUNK_BYTES + 1;
     long newest = office.put("/newest", (int) fill).getFirst();
     office.run(2 * StoreLeader.CLOCK_STEP_MILLIS);
 
@@ -93,11 +139,15 @@ class MorningTest {
   }
 
   private static void morning(FakeOffice office) {
-    var leavers = new ArrayList<>(office.peers);
-    Collections.shuffle(leavers, office.loop.random());
-    for (FakePeer peer : leavers.subList(0, leavers.size() * 3 / 4)) {
+    for (FakePeer peer : leavers(office)) {
       office.loop.after(office.loop.random().nextLong(60_000), peer::leave);
     }
     office.run(65_000);
+  }
+
+  private static List<FakePeer> leavers(FakeOffice office) {
+    var peers = new ArrayList<>(office.peers);
+    Collections.shuffle(peers, office.loop.random());
+    return peers.subList(0, peers.size() * 3 / 4);
   }
 }
