@@ -32,6 +32,21 @@ The differences are within chance. Starting late costs rebuilds, and starting ea
 100 chunks in and 20 out lost the output in none and part of the input in 2. So a miss remains possible, in perhaps one morning of 50, when the exodus takes one minute. On 24 peers, whose layout leaves half as much room,
 the output was read in 20 of 20 mornings and all the input in 11.
 
+## A slow morning outruns rebuilds too
+
+The office model's `busy` office [lost part of its output on 5 mornings of 72](bugs/morning_outruns_rebuilds_of_output.md), though people take an hour to arrive there. Its test tries one morning, which failed once other changes had altered the draws.
+We first suspected [the new rule for spreading copies](separation.md), but 0.6.0 missed on other seeds. These are 100 PCs, seeds 1 to 24 and three mornings each:
+
+| A result's last copy is rescued | Mornings with a miss, of 72 | GB from 08:00 to noon | Copies: mean; worst |
+|---|---|---|---|
+| When a third of the width is spare (0.6.0) | 5 | 149 | 5.54; 5.77 |
+| Always | 1 | 114 | 5.57; 5.76 |
+| When two thirds are | 1 | 116 | 5.56; 5.75 |
+| **The same, to the PC that has least of its group** | 0 | 108 | 5.54; 5.75 |
+
+Starting early saves traffic, since a rebuild reads 30 chunks. "Always" gains nothing more, and would copy after a few ordinary absences. New puts still wait for a third: an early start uses up their room, as the first table shows.
+In the miss that "always" left, two departures took nearly every chunk down to one copy or none. The PCs that stay were fuller than the mean, so the few emptier ones had been given the rescues.
+
 ## What is wanted by day
 
 Seats move in the morning too, so a list in the leader's memory would be lost just when it is needed. Ids rise with time, so "the newest so many bytes" needs no record and no clock.
@@ -82,7 +97,7 @@ of the history were in reach. These had 24 local peers:
 
 ### When repair starts
 
-Their last copies are rescued once their group has a third of its width or less to spare, and absent chunks are rebuilt at an eighth. That adds about one
+Their last copies are rescued once their group has a third of its width or less to spare, or two thirds for a result, and absent chunks are rebuilt at an eighth. That adds about one
 more copy of them, within the limit of six for the whole store, and it is trimmed when the PCs return. The catalogue also learns, over two working days,
 which PCs stay when 60% are away. New parity and one copy go to those. A submit stores its code again if fewer than two holders are present.
 [`sim`](../docs/office-model.md) says how much can be read at noon, and [the journal](mornings.md) has the odds.
