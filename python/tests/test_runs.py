@@ -447,3 +447,9 @@ class KnownBugs(unittest.TestCase):
             return [next(iter(view)) for view in views]
 
         self.assertEqual(farm.map(stress, [0]), [["b", 5, 2]], "the views are stale")
+
+    def test_a_frame_keeps_an_unnamed_index_of_years(self) -> None:
+        import pandas
+        farm.put_frame(pandas.DataFrame({"paid": [10, 20]}, [2023, 2024]), "/runs/years")
+        rows = farm.cursor().execute("FROM '/runs/years' ORDER BY paid").fetchall()
+        self.assertEqual(rows, [(10, 2023), (20, 2024)], "the years are gone")

@@ -229,6 +229,32 @@ final class PostgresIT {
   }
 
   @Test
+  @KnownBug(
+      slug = "sqlalchemy_floor_division_keeps_fraction",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "Through the PostgreSQL port, SQLAlchemy's `a // b` of whole numbers keeps the fraction:"
+              + " 7 // 2 is 3.5. Write `func.floor(a / b)`.",
+      failsWith = "quotient of 7 and 2.*3\\.5")
+  void sqlAlchemysFloorDivisionGivesAWholeNumber() throws Exception {
+    AnalystTools.assumeInstalled();
+    String script =
+        """
+        python - <<'END'
+        import os, sqlalchemy as sa
+        url = os.environ["GATEWAY"].replace("postgresql:", "postgresql+psycopg:")
+        half = sa.select(sa.column("n", sa.Integer) // 2).select_from(sa.text("(VALUES (7)) t(n)"))
+        with sa.create_engine(url).connect() as link:
+            print(link.scalar(half))
+        END
+        """;
+    String quotient = AnalystTools.bash(folder, Map.of("GATEWAY", server.address()), script).out();
+    assertThat(new BigDecimal(quotient.strip()))
+        .as("quotient of 7 and 2")
+        .isEqualByComparingTo("3");
+  }
+
+  @Test
   void listsAndBytesAreReadInEachOfTheirSpellings() throws Exception {
     try (Connection connection = connect(PASSWORD, "");
         PreparedStatement query =

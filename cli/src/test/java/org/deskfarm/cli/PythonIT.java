@@ -117,6 +117,18 @@ final class PythonIT {
     unittest(farm.profile(), "runs.KnownBugs.test_other_views_follow_what_they_show");
   }
 
+  @Test
+  @KnownBug(
+      slug = "put_frame_drops_index_of_years",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "`put_frame` leaves out an index of whole numbers that has no name, even if they are"
+              + " years or policy numbers. Name the index.",
+      failsWith = "the years are gone")
+  void aFrameKeepsAnUnnamedIndexOfYears() throws Exception {
+    unittest(farm.profile(), "runs.KnownBugs.test_a_frame_keeps_an_unnamed_index_of_years");
+  }
+
   private static List<Integer> waitingAt(Path gate) {
     return IntStream.range(0, PEERS)
         .filter(peer -> Files.exists(gate.resolve("" + peer)))

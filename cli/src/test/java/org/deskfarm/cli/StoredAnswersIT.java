@@ -15,6 +15,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -171,6 +173,79 @@ final class StoredAnswersIT {
     Path local = folder.resolve("owned.csv");
     twins.ok(List.of("get", "--table", "/owned/by=ann@home@q4", local.toString()));
     assertThat(local).hasContent("id,paid,by\n1,10,ann@home\n");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "partitions_override_order_by",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "If an answer was stored with `--partition-by`, and its `ORDER BY` doesn't start with"
+              + " those columns, `get --table` gives the rows in order only within each partition.",
+      failsWith = "rows in the order asked for")
+  void aPartitionedAnswerKeepsAnOrderByOtherColumns() throws Exception {
+    twins.sql(
+        "SELECT i, i % 2 AS odd FROM range(4) t(i) ORDER BY i",
+        "--output=/ranked", "--format=parquet", "--partition-by=odd");
+    Path local = folder.resolve("ranked.csv");
+    twins.ok(List.of("get", "--table", "/ranked", local.toString()));
+    assertThat(Files.readAllLines(local))
+        .as("rows in the order asked for")
+        .containsExactly("i,odd", "0,0", "1,1", "2,0", "3,1");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "late_snapshot_names_folders_value",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "If a snapshot of a folder such as `line=motor` is made while the job that reads it waits"
+              + " for `--after`, the column's value has the snapshot's name: `motor@q4`. Make the"
+              + " snapshot first.",
+      failsWith = "value of the folder.*motor@q4")
+  void aSnapshotThatIsMadeWhileAQueryWaitsIsNoPartOfAFoldersValue() throws Exception {
+    put("/closing/line=motor/a.csv", "id,paid\n1,10\n");
+    Path gate = folder.resolve("closing-gate");
+    String earlier =
+        detach(
+            "stream",
+            "--input=/closing",
+            "--output=/closed",
+            "--reducers=0",
+            "--mapper=sh -c 'until [ -e %s ]; do sleep 0.1; done; cat'".formatted(gate));
+    String query;
+    try {
+      query =
+          detach(
+              "sql",
+              "SELECT line FROM '/closing/line=motor@q4'",
+              "--after=" + earlier,
+              "--output=/closed-lines");
+      twins.ok(List.of("snapshot", "create", "/closing/line=motor", "q4"));
+    } finally {
+      Files.createFile(gate);
+    }
+    twins.ok(List.of("job", "wait", query));
+    assertThat(twins.sql("FROM '/closed-lines'"))
+        .as("value of the folder")
+        .isEqualTo("line\nmotor\n");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "odd_folder_values_stay_text",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A few spellings in a folder's name stay text where DuckDB reads a number or a date, such"
+              + " as `code=0x10` and `until=infinity`. Cast the column.",
+      failsWith = "gave .VARCHAR VARCHAR. for .BIGINT DATE")
+  void oddSpellingsInFoldersNamesHaveDuckDbsTypes() throws Exception {
+    Path local = folder.resolve("spelled");
+    Path file = Files.createDirectories(local.resolve("code=0x10/until=infinity")).resolve("a.csv");
+    Files.writeString(file, "id,paid\n1,10\n");
+    twins.ok(List.of("put", local.toString(), "/spelled"));
+    String types = "SELECT typeof(code) || ' ' || typeof(until) AS types FROM '%s'";
+    twins.plain.requireAnswer(types.formatted(file), twins.sql(types.formatted("/spelled")), true);
   }
 
   @Test

@@ -204,12 +204,14 @@ class GuessedDecimalsTest {
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aStatementThatIsTooDeepForItsCastsIsRefused() {
-    String nested =
-        IntStream.range(0, 90)
-            .mapToObj(at -> "least(sum(paid + " + at + "), ")
-            .collect(
-                Collectors.joining("", "SELECT ", "max(rate)" + ")".repeat(90) + " FROM '/t'"));
-    assertThatThrownBy(() -> plan(nested)).hasMessageContaining("would round");
+    answersAsDoublesDo(nestedLeast(15));
+    assertThatThrownBy(() -> plan(nestedLeast(90))).hasMessageContaining("would round");
+  }
+
+  private static String nestedLeast(int depth) {
+    return IntStream.range(0, depth)
+        .mapToObj(at -> "least(sum(paid + " + at + "), ")
+        .collect(Collectors.joining("", "SELECT ", "max(rate)" + ")".repeat(depth) + " FROM '/t'"));
   }
 
   @ParameterizedTest

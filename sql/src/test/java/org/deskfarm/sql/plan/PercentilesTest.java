@@ -2,16 +2,22 @@ package org.deskfarm.sql.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.deskfarm.sql.plan.Twins.Limits;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** However a percentile is written, tasks share it out and give DuckDB's value. */
 @Tag("slow")
 class PercentilesTest {
+  private static final Pattern WHOLE_GROUP = Pattern.compile("(quantile\\w*|median)\\W*\"\\(");
+
   @AutoClose
   private static final Twins TWINS =
       new Twins()
@@ -50,9 +56,28 @@ class PercentilesTest {
         .forEach(
             statement -> {
               LocalChain chain = TWINS.assertEqual(statement, Limits.STEPWISE);
-              assertThat(chain.jobs.toString())
-                  .as(statement)
-                  .doesNotContainPattern("(quantile\\w*|median)\\W*\"\\(");
+              assertThat(chain.jobs.toString()).as(statement).doesNotContainPattern(WHOLE_GROUP);
             });
+  }
+
+  @Test
+  @KnownBug(
+      slug = "percentile_of_times_needs_one_task",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A median of times of day or of intervals isn't shared out, nor is `quantile_cont` of"
+              + " times of day, so each group must fit one task. Take it of their `epoch()`.",
+      failsWith = "one task takes each group.*moment::TIME.*to_seconds")
+  void ofTimesOfDayAndIntervals() {
+    assertThat(
+            Stream.of("moment::TIME", "to_seconds(whole)")
+                .map(value -> "SELECT k, median(%s)::VARCHAR FROM '/t' GROUP BY k".formatted(value))
+                .filter(
+                    statement ->
+                        WHOLE_GROUP
+                            .matcher(TWINS.assertEqual(statement, Limits.STEPWISE).jobs.toString())
+                            .find()))
+        .as("statements in which one task takes each group")
+        .isEmpty();
   }
 }

@@ -9,6 +9,8 @@ import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.QuarantineImage;
 import org.deskfarm.format.wire.TaskWon;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 class QuarantineTest {
@@ -77,6 +79,27 @@ class QuarantineTest {
         .extracting(CommittedOutput::getPath)
         .containsExactly("/out1", "/table");
     assertThat(quarantine.all().iterator().next().getOutputsIncomplete()).isFalse();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "second_quarantine_lists_only_newer_work",
+      rank = Rank.FALSE_REPORT,
+      summary =
+          "If a PC is cleared and then put in quarantine again, `status` lists only the outputs"
+              + " that it has worked on since. Keep the first list.",
+      failsWith = "could not find the following.*/out1")
+  void aSecondQuarantineAlsoNamesTheWorkFromBeforeTheFirst() {
+    won(1, "bad", JobState.COMMITTED);
+    quarantine.apply(ADD, 5);
+    quarantine.apply(ADD.toBuilder().setClear(true).build(), 6);
+    won(2, "bad", JobState.COMMITTED);
+
+    quarantine.apply(ADD, 7);
+
+    assertThat(quarantine.all().iterator().next().getOutputsList())
+        .extracting(CommittedOutput::getPath)
+        .containsExactly("/out1", "/out2");
   }
 
   @Test

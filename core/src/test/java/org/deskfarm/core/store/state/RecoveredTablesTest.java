@@ -13,6 +13,8 @@ import org.deskfarm.core.store.state.TableHistory.Commit;
 import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.PartRun;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -153,6 +155,29 @@ final class RecoveredTablesTest {
                 .map(file -> file.getManifest().getChunks(0).getObject().getId())
                 .filter(acknowledged::containsKey)
                 .toList());
+  }
+
+  @Test
+  @KnownBug(
+      slug = "recovered_parts_without_head_give_no_rows",
+      rank = Rank.LOST_DATA,
+      summary =
+          "If a recovery finds a table's parts but none of its heads, no query can read their rows."
+              + " `fsck` names the parts, and `get` fetches them as files.",
+      failsWith = "parts that a query can read")
+  void partsWithNoSurvivingHeadCanBeReadAsRows() {
+    List<ByteString> empty = office.catalogue().snapshot();
+    Commit made = office.insert("/t");
+    Map<Long, Integer> acknowledged = office.rows("/t").orElseThrow();
+    store.catalogue = Catalogue.restore(empty);
+    office.catalogue().recovered(new Random(1));
+
+    office.salvage(
+        List.of(
+            new Commit(made.date(), made.files().stream().filter(file -> !isHead(file)).toList())));
+
+    assertThat(office.catalogue().exists("/recovered/t")).isTrue();
+    assertThat(readable().values()).as("parts that a query can read").contains(acknowledged);
   }
 
   private static boolean isHead(NamedFile file) {
