@@ -349,27 +349,33 @@ class AsInANewProcess(unittest.TestCase):
 
         self.assertEqual(farm.map(roots, ["spawn"]), [[2, 3]])
 
+    def test_listed_packages_are_imported_ahead_and_draw_as_they_would(self) -> None:
+        self.assertEqual(self.imports_of_a_package_that_draws("patsy"), 2)
+
     def test_other_packages_are_imported_by_each_item_and_draw_as_they_would(self) -> None:
-        imports = Path("imports").absolute()
-        python = install("drawing", weather=f"""
+        self.assertEqual(self.imports_of_a_package_that_draws("weather"), 30)
+
+    def imports_of_a_package_that_draws(self, name: str) -> int:
+        imports = Path(f"imports-of-{name}").absolute()
+        python = install(f"drawing-{name}", **{name: f"""
 import random, numpy
 open("{imports}", "a").write("0\\n")
 FREE = [random.Random(), numpy.random.default_rng(), numpy.random.RandomState()]
 FIXED = [random.Random(5), numpy.random.default_rng(5), numpy.random.RandomState(5), random, numpy.random]
 SEEDS = numpy.random.SeedSequence()
 random.seed(5), numpy.random.seed(5)
-""")
+"""})
 
         def draw(_: int) -> Any:
-            weather: Any = __import__("weather")
-            free = [*weather.FREE, numpy.random.default_rng(weather.SEEDS.spawn(1)[0])]
-            return [each.random() for each in free], [each.random() for each in weather.FIXED]
+            package: Any = __import__(name)
+            free = [*package.FREE, numpy.random.default_rng(package.SEEDS.spawn(1)[0])]
+            return [each.random() for each in free], [each.random() for each in package.FIXED]
 
         free, fixed = zip(*farm.map(draw, range(30), tasks=1, python=python))
         self.assertEqual(len(set(sum(free, []))), 30 * 4)
         old, new = numpy.random.RandomState(5).random(), numpy.random.default_rng(5).random()
         self.assertEqual(list(fixed), [[random.Random(5).random(), new, old, random.Random(5).random(), old]] * 30)
-        self.assertEqual(noted(imports).total(), 30)
+        return noted(imports).total()
 
     def test_native_code_seeds_itself_for_each_item(self) -> None:
         import duckdb  # type: ignore[import]
