@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,6 +63,32 @@ class StolenDesktopIT {
       assertThat(office.ok("peer", "exposure", "laptop").out())
           .isEqualTo("laptop has not held the catalogue.\n");
       assertThat(office.refused("peer", "exposure", "plane")).contains("no peer named plane");
+    }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "seats_folder_opens_every_file",
+      rank = Rank.SECURITY,
+      summary =
+          "The disk of one stopped PC that had a seat has every file's name and key, unless"
+              + " `seat_key_command` seals its log.",
+      failsWith = "the files that show a name",
+      seconds = 180)
+  void noDesktopGivesTheCatalogueAwayByDefault() throws Exception {
+    try (var office = new Rollout(Deskfarm.LAUNCHER, folder)) {
+      office.found("first");
+      String token = office.invite("--seats", "--uses", 3);
+      for (String pc : PCS.subList(1, PCS.size())) {
+        office.add(pc, token, "--desktop");
+      }
+      office.awaitPresent(PCS.size());
+      Files.writeString(folder.resolve("notes"), "private\n");
+      office.ok("put", "notes", "/" + NAME);
+      for (String pc : PCS) {
+        office.kill(pc);
+      }
+      assertThat(filesThatShow(NAME)).as("the files that show a name").isEmpty();
     }
   }
 

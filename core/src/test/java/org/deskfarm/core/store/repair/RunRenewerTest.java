@@ -15,6 +15,8 @@ import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.FloorRoles;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -116,6 +118,25 @@ class RunRenewerTest {
     office.run(4_000);
 
     assertThat(orders()).anyMatch(order -> order.getObject().getId() == runs.getFirst());
+  }
+
+  @Test
+  @KnownBug(
+      slug = "repair_of_runs_ignores_its_share",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "When many PCs leave during a job, the last copies of its runs are copied as fast as the"
+              + " links allow, and not within repair's share of them.",
+      failsWith = "the pace of a last copy")
+  void aLastCopyKeepsToHalfOfALink() {
+    writeRuns(1);
+    holders.subList(0, 2).forEach(FakePeer::leave);
+    office.run(300);
+
+    long halfOfAGigabit = 1_000_000_000 / 8 / 2;
+    assertThat(orders().getLast().getBytesPerSecond())
+        .as("the pace of a last copy")
+        .isBetween(1L, halfOfAGigabit);
   }
 
   private void writeRuns(int count) {
