@@ -47,6 +47,8 @@ We first suspected [the new rule for spreading copies](separation.md), but 0.6.0
 Starting early saves traffic, since a rebuild reads 30 chunks. "Always" gains nothing more, and would copy after a few ordinary absences. New puts still wait for a third: an early start uses up their room, as the first table shows.
 In the miss that "always" left, two departures took nearly every chunk down to one copy or none. The PCs that stay were fuller than the mean, so the few emptier ones had been given the rescues.
 
+The last row flatters, since we chose it on those seeds. On seeds 25 to 48, the misses fell from 5 of 72 to 2. Both were first mornings, before the store knows who stays; we haven't traced them. That stays a known issue.
+
 ## What is wanted by day
 
 Seats move in the morning too, so a list in the leader's memory would be lost just when it is needed. Ids rise with time, so "the newest so many bytes" needs no record and no clock.

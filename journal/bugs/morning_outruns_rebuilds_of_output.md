@@ -11,4 +11,4 @@ And rescues avoided full disks, which the PCs that stay have. So they were heape
 
 **Test.** `MorningTest`: `fewChunksOfAnOutputLoseTheirLastHolderIfThereIsTimeToCopyThem` fails on 3 seeds of 4 without the first change, and `rescuesAreNotHeapedOnTheFewEmptyDisks` on 1 of 2 without the second. `OfficeModelTest` is unchanged.
 
-**Cost.** A night with a third of the PCs away now copies about a tenth of the newest outputs (calculated). Full disks take their share of the rescues, while they have 15% free. The morning's traffic fell by a quarter. A miss remains possible, if several holders leave within the time of one copy.
+**Cost.** A night with a third of the PCs away now copies about a tenth of the newest outputs (calculated). Full disks take their share of the rescues, while they have 15% free. The morning's traffic fell by a quarter. Over 48 seeds the misses fell from 10 mornings of 144 to 2. Those two are first mornings, and stay open: `OfficeModelTest.soCanThatOfAFirstNight`.

@@ -11,6 +11,8 @@ import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.office.OfficeForecast.Day;
 import org.deskfarm.lab.office.Scenario.Policy;
 import org.deskfarm.lab.office.Scenario.Routine;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -141,6 +143,24 @@ class OfficeModelTest {
   }
 
   @Test
+  @KnownBug(
+      slug = "first_morning_misses_output",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "Before the store has learnt which PCs stay by day, part of last night's output may be"
+              + " out of reach while three quarters of them are in use: on about one first morning"
+              + " of 24 in the office model. It is back when they are.",
+      failsWith = "expected: 1.0.*but was: 0",
+      seconds = 180)
+  void soCanThatOfAFirstNight() {
+    for (long seed : new long[] {31, 32}) {
+      var job = new Scenario.Job(DATA, 11, Scenario.Start.COLD, 0, 0);
+      OfficeForecast forecast = run(Policy.DESKFARM, Routine.BUSY, 1, TRUNK, job, seed);
+      assertThat(forecast.days().getFirst().noon().output()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void copyingAloneMakesAMorningStormOrFillsTheDisks() {
     OfficeForecast product = run(Routine.BUSY, 2, DATA, TRUNK);
     OfficeForecast trimming = run(Policy.HDFS, Routine.BUSY, 2, DATA, TRUNK);
@@ -164,13 +184,18 @@ class OfficeModelTest {
 
   private static OfficeForecast run(
       Policy policy, Routine routine, int nights, long trunk, Scenario.Job job) {
+    return run(policy, routine, nights, trunk, job, 1);
+  }
+
+  private static OfficeForecast run(
+      Policy policy, Routine routine, int nights, long trunk, Scenario.Job job, long seed) {
     var hardware =
         new Hardware(
             PEERS, new Processor(2, 1, 0), 100_000_000_000L, 100_000_000, 1_000_000_000, trunk);
 
     var scenario =
         new Scenario(
-            hardware, routine, new Trace(List.of()), policy, DATA, 8 * PEERS, job, nights, 1);
+            hardware, routine, new Trace(List.of()), policy, DATA, 8 * PEERS, job, nights, seed);
     return OfficeModel.run(scenario, _ -> {});
   }
 }
