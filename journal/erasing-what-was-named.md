@@ -25,6 +25,12 @@ The branch is in the head, so that snapshots, tags and backups have it. A restor
 
 We first meant to carry a hold from head to head at a restore. `rm --purge` and then a restore would still end it, so the snapshot notes it. The head keeps its note too: a recovery may bring a newer head to an older catalogue.
 
+Only the head of the table in the snapshot's place was asked, though, and after a recovery that is the stale one. Asking every live table on the branch would have let a twin's note outlast `--release`, and would have ended with the twin. So a recovery copies each head's holds into the snapshots. An old head may thereby renew a hold that was released, if nothing has been erased there since. That is listed, and can be released again.
+
+## Lost keys
+
+A table that has given up a file of erased keys still counts as having had those erasures. Dropping their ids would have emptied the list, and crediting a snapshot with them vouched for rows that were still there. So the lineage names them as `keyless`, and they are not passed on. Nothing can prove that the owner has named all the keys again, so a snapshot that lacks one stays listed until it is removed.
+
 ## Quotas
 
 Credit for the purged parts would not have helped a table with a snapshot, where nothing is freed until the last job. So an erasure isn't judged at all, unless it writes more than the table had.

@@ -186,7 +186,7 @@ public final class Eraser {
     return new Keys(
         draft.erasedKeys(ahead),
         ahead.head().getLineage().getErasuresList().hashCode(),
-        ahead.head().getLineage().getErasuresList());
+        withKeys(ahead.head().getLineage()));
   }
 
   /** Unless {@code anyway}, it does nothing if the table has had all the keys erased already. */
@@ -320,7 +320,13 @@ public final class Eraser {
 
   private static boolean lacks(TableVersion one, TableVersion other) {
     return !Set.copyOf(one.getLineage().getErasuresList())
-        .containsAll(other.getLineage().getErasuresList());
+        .containsAll(withKeys(other.getLineage()));
+  }
+
+  /** The erasures that a table can pass on. A snapshot that lacks any other stays listed. */
+  private static List<Long> withKeys(TableLineage table) {
+    Set<Long> keyless = Set.copyOf(table.getKeylessList());
+    return table.getErasuresList().stream().filter(each -> !keyless.contains(each)).toList();
   }
 
   private static Stream<NamedFile> partsOf(StoredTable table) {

@@ -36,6 +36,7 @@ import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.SnapshotFact;
 import org.deskfarm.format.wire.SparedTables;
 import org.deskfarm.format.wire.StoreFact;
+import org.deskfarm.format.wire.TableLineage;
 import org.deskfarm.format.wire.VersionRead;
 import org.jspecify.annotations.Nullable;
 
@@ -436,6 +437,26 @@ public final class FolderSnapshots {
     put(
         snapshot.fact.toBuilder().setSpared(SparedTables.newBuilder().addAllPaths(spared)),
         snapshot.node);
+  }
+
+  /**
+   * For the head of a table that a recovery has brought back, since the catalogue may be older than
+   * its holds. A version with a later commit has been released, or is in another snapshot.
+   */
+  void spareAgain(TableLineage recovered) {
+    for (KeptVersion hold : recovered.getKeptList()) {
+      Kept snapshot = holding(hold.getPath());
+      TableFolder version = TableFolder.of(find(hold.getPath()));
+      if (snapshot != null
+          && version != null
+          && version.lineage().getId() == recovered.getId()
+          && version.head().getCommit() <= hold.getCommit()
+          && !snapshot.fact.getSpared().getPathsList().contains(hold.getPath())) {
+        SnapshotFact.Builder fact = snapshot.fact.toBuilder();
+        fact.getSparedBuilder().addPaths(hold.getPath());
+        put(fact, snapshot.node);
+      }
+    }
   }
 
   /** Release 0.6.0 noted them only in tables' heads, which a restore or a purge may take away. */

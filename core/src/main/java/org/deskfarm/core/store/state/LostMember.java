@@ -137,9 +137,11 @@ final class LostMember {
     }
     if (member.equals(TableNames.erasedKeys(old.getErasedKeys().getCommit()))) {
       head.setErasedKeys(without(old.getErasedKeys(), file, gone));
+      head.getLineageBuilder().clearKeyless().addAllKeyless(old.getLineage().getErasuresList());
       return tablePath
           + " has forgotten some of its erased keys, so a load could bring their rows back. Erase"
-          + " all those keys again.";
+          + " all those keys again. A snapshot that still has their rows stays listed by `deskfarm"
+          + " table erasures` until it is removed.";
     }
     List<Long> loads =
         old.getLoadCommitsList().stream()
@@ -240,18 +242,32 @@ final class LostMember {
             .setNextPart(old.getNextPart())
             .setLineage(
                 old.getLineage().toBuilder().setBranch(Inode.hashed(head.getCommit(), aside)))
+            .setErasedKeys(old.getErasedKeys())
             .addAllMadeFrom(old.getMadeFromList())
             .build();
     folder.attach(List.of(TableNames.head(own.getCommit())), headFile(own), owner, 0);
     for (String name : requireNonNull(TableFolder.of(folder)).missing()) {
-      if (table.node().find(name) != null) {
-        folder.attach(List.of(name), names.detach(Paths.join(tablePath, name)), owner, 0);
+      Inode there = table.node().find(name);
+      if (there != null) {
+        Inode taken = there.isFolder() ? twinOf(there) : names.detach(Paths.join(tablePath, name));
+        folder.attach(List.of(name), taken, owner, 0);
       }
     }
     names.attach(aside, folder, owner, false);
     head.clearParts().addAllParts(runs(part -> !parts.get(part)));
     return "That file said which rows of some parts had been deleted or replaced. Those parts have left %s, and are now the table %s, with such rows among the others. Insert again the rows that you want."
         .formatted(tablePath, aside);
+  }
+
+  /** Of the folder of erased keys, which both tables need. */
+  private Inode twinOf(Inode keys) {
+    keys.files()
+        .forEach(
+            file -> {
+              names.usage.recount(file, _ -> file.twinned = true);
+              file.packed().forEachObject(catalogue.holdings::hold);
+            });
+    return keys.twin(keys.owner, names.clock.date);
   }
 
   /** The old head's, with only some of their parts. */

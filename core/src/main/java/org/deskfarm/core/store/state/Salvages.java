@@ -88,6 +88,9 @@ public final class Salvages {
     catalogue.holdings.protect(puts, ObjectPurpose.PUT);
     catalogue.holdings.protect(outputs, ObjectPurpose.OUTPUT);
     salvage.getFoundList().forEach(folders::name);
+    filesOf(salvage)
+        .map(file -> file.getManifest().getTable().getHead().getLineage())
+        .forEach(catalogue.names.snapshots::spareAgain);
     salvage.getGroupsList().forEach(catalogue.names.groups::bringBack);
     return salvage.getMendTables() ? new TableMending(catalogue).apply() : "";
   }

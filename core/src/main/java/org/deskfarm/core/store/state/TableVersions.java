@@ -207,6 +207,18 @@ final class TableVersions {
     }
   }
 
+  /** Those that a snapshot's version must have had, to be restored. */
+  private List<Long> erasuresDue(Found version) {
+    Found table = tableOf(version);
+    List<Found> kindred = kinOf(version.lineage());
+    // The table that spared it may be on any branch by now, and anywhere.
+    Stream<Found> erased =
+        isSpared(version)
+            ? kindred.stream()
+            : table == null ? onBranchOf(version.lineage(), kindred) : Stream.of(table);
+    return erased.flatMap(each -> each.lineage().getErasuresList().stream()).toList();
+  }
+
   /** The same for a snapshot. */
   static void requireErasuresKept(Namespace names, FolderSnapshots.Kept snapshot) {
     Map<String, TableFolder> restored = tablesIn(snapshot.path(), snapshot.node());
@@ -214,13 +226,9 @@ final class TableVersions {
       var all = new TableVersions(names);
       restored.forEach(
           (path, version) -> {
-            Found table = all.tableOf(all.at(version.node()));
             require(
                 new HashSet<>(version.lineage().getErasuresList())
-                    .containsAll(
-                        table == null
-                            ? all.erasuresOf(version.lineage())
-                            : table.lineage().getErasuresList()),
+                    .containsAll(all.erasuresDue(all.at(version.node()))),
                 snapshot,
                 path);
           });

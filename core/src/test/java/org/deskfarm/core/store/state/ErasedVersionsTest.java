@@ -14,9 +14,12 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.KeptVersion;
 import org.deskfarm.format.wire.Remainder;
 import org.deskfarm.format.wire.TableLineage;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An erasure takes rows only from the named table's own versions that nobody has spared. */
 final class ErasedVersionsTest {
@@ -52,6 +55,36 @@ final class ErasedVersionsTest {
     tables.erase("ann", "/claims", "a");
     assertThat(tables.rows("/claims@q")).containsOnly("b");
     assertThat(tables.rows("/aside")).containsOnly("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ann rm /claims", "ann mv /claims /book"})
+  void aSparedSnapshotIsNotRestoredOnceItsRestoredTableHasLeft(String leave) {
+    restoreAsideAndSpare();
+    store.run(leave);
+    assertThat(store.refusal("ann revert /claims")).contains("can't be restored");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "moved_restored_table_loses_its_snapshots",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A table that was restored beside its original and then moved can't release or erase from"
+              + " its earlier snapshots, which are listed as copies until it is moved back.",
+      failsWith = "/claims@q")
+  void aRestoredTableKeepsItsSnapshotsWhenItIsMoved() {
+    restoreAsideAndSpare();
+    store.run("ann mv /claims /book");
+    assertThat(named("/book", Remainder.Kind.KEPT_VERSION)).containsOnly("/claims@q");
+  }
+
+  private void restoreAsideAndSpare() {
+    tables.create("ann", "/claims", "a", "b");
+    store.run("ann snapshot /claims", "ann mv /claims /aside", "ann revert /claims");
+    store.run("ann purge /aside");
+    tables.spare("ann", "/claims", "/claims@q");
+    tables.erase("ann", "/claims", "a");
   }
 
   @Test

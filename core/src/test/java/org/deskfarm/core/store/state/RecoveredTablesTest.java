@@ -13,6 +13,7 @@ import org.deskfarm.core.store.state.TableHistory.Commit;
 import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.PartRun;
+import org.deskfarm.format.wire.TableVersion;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,57 @@ final class RecoveredTablesTest {
     assertThat(office.rows("/t")).contains(Map.of(parts.get(0), 5));
     assertThat(office.rows("/t-unsure")).contains(Map.of(parts.get(1), 0));
     assertThat(store.reads("eve", "/t-unsure")).isFalse();
+  }
+
+  @Test
+  void partsThatAreSetAsideKeepTheErasedKeys() {
+    office.insert("/t");
+    NamedFile keys = office.erase("/t").files().getFirst();
+    store.run("ann purge /t/" + office.delete("/t", 0, 5).files().getFirst().getPath());
+
+    for (String path : List.of("/t", "/t-unsure")) {
+      assertThat(office.table(path).members()).contains(Paths.names(keys.getPath()).getFirst());
+      assertThat(office.table(path).missing()).isEmpty();
+    }
+    long footprint = office.catalogue().names.usage.of("ann").size();
+    store.restart();
+    assertThat(office.catalogue().names.usage.of("ann").size()).isEqualTo(footprint);
+    assertThat(objectsAfterPurging("/t")).as("the part and the keys").isEqualTo(2);
+    assertThat(objectsAfterPurging("/t-unsure")).isZero();
+  }
+
+  private long objectsAfterPurging(String path) {
+    store.run("it purge " + path, "it empty /");
+    while (office.catalogue().holdings.deferred.pending()) {
+      office.catalogue().holdings.deferred.step();
+    }
+    return office.catalogue().objects.count();
+  }
+
+  @Test
+  void aTableNotesTheErasuresWhoseKeysItHasLost() {
+    office.insert("/t");
+    store.run("ann purge /t/" + office.erase("/t").files().getFirst().getPath());
+    List<Long> before = office.table("/t").lineage().getErasuresList();
+    office.erase("/t");
+    assertThat(office.table("/t").lineage().getKeylessList()).hasSize(1).isEqualTo(before);
+  }
+
+  @Test
+  void aHoldComesBackWithTheHeadThatNotedIt() {
+    office.insert("/t");
+    store.run("ann snapshot /t");
+    List<ByteString> older = office.catalogue().snapshot();
+    Commit held = office.erase("/t", "/t@q");
+    store.catalogue = Catalogue.restore(older);
+    office.catalogue().recovered(new Random(1));
+    office.salvage(List.of(held));
+    store.restart();
+
+    assertThat(new TypedTables(store).report("ann", "/t").getVersionsList())
+        .filteredOn(version -> version.getPath().equals("/t@q"))
+        .singleElement()
+        .matches(TableVersion::getSpared);
   }
 
   @ParameterizedTest

@@ -60,6 +60,21 @@ final class TableHistory {
     return commit(path, new BitSet(), List.of(file(TableFile.newBuilder().setVectors(vectors))));
   }
 
+  /** Of a key that no part has. It spares the versions at these paths. */
+  Commit erase(String path, String... spared) {
+    var change = TableChange.newBuilder().setLineage(table(path).lineage());
+    change.getLineageBuilder().addErasures(date);
+    for (String version : spared) {
+      TableFolder kept = requireNonNull(TableFolder.of(catalogue().names.findReadable(version)));
+      change
+          .getLineageBuilder()
+          .addKeptBuilder()
+          .setPath(version)
+          .setCommit(kept.head().getCommit());
+    }
+    return commit(path, change, List.of(file(TableFile.newBuilder().setErasedKeys(true))));
+  }
+
   /** For the object of each part that a query would read: its dead rows. Empty if it is refused. */
   Optional<Map<Long, Integer>> rows(String path) {
     try {
@@ -135,13 +150,16 @@ final class TableHistory {
   }
 
   private Commit commit(String path, BitSet retired, List<Manifest> written) {
+    return commit(path, TableChange.newBuilder().addAllRetired(ChunkRuns.runs(retired)), written);
+  }
+
+  private Commit commit(String path, TableChange.Builder draft, List<Manifest> written) {
     Catalogue catalogue = catalogue();
     catalogue.setDate(++date);
     boolean exists = catalogue.exists(path);
     TableChange change =
-        TableChange.newBuilder()
+        draft
             .setBaseCommit(exists ? table(path).head().getCommit() : 0)
-            .addAllRetired(ChunkRuns.runs(retired))
             .setSubmittedMillis(date)
             .build();
     catalogue.tables().check(path, change);
