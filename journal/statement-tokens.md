@@ -33,3 +33,21 @@ A statement without a token acts in every run. So if it replaces a table without
 A token has one digest of the versions of all that it read, but for its own table. A repeat on other versions is refused. If an input is gone, it is skipped, since nothing new can be missed.
 
 A script that empties its own staging table is therefore refused on a second run. Forgiving changes that the same user's later tokens made would let it pass. But that can't be told from a correction of the staging table, which must not be skipped.
+
+## One of a script's tables is restored
+
+| Option | Outcome |
+|---|---|
+| Refuse an undone token whose inputs differ | It refuses the usual reason for a restore, a corrected file. It also refuses a script whose tables have all gone back |
+| Look for the later statement among the jobs, at the repeat | It lapses after 500 jobs, and a restore may come days later |
+| **The later token lists the statements that had just read its table** | They are recent then. The list goes back with that table, so restoring both lets the script run |
+
+Only the same user's tokens count, and only declared tables have any. A staging file that a script empties isn't noticed.
+
+## A CREATE gets a new token
+
+| Option | Outcome |
+|---|---|
+| Drop the tokens that followed the first `CREATE` | An old night's script, if repeated, would act on the new night's table |
+| Refuse every token that lies between two `CREATE`s | One script may make its table twice, and could then never go on after an interruption |
+| **Refuse it if both have the same text** | A reworded `CREATE` looks just like a script's second one, so that stays open |

@@ -14,6 +14,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +72,78 @@ final class RepeatedStatementsIT extends WithTwins {
     run(script);
     assertThat(twins.sql("FROM '/staged/all'")).isEqualTo("n\n1\n");
     assertThat(twins.refused("FROM '/staged/new'")).contains("does not exist");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM @", "DROP TABLE @;CREATE TABLE @ (n INTEGER)"})
+  void anUndoneStatementIsRefusedIfItsScriptHasEmptiedItsInput(String emptying) {
+    String folder = "/undone" + emptying.length();
+    String stage = "'" + folder + "/stage'";
+    String book = "'" + folder + "/book'";
+    List<String> script = new ArrayList<>();
+    script.add("INSERT INTO " + stage + " VALUES (1)");
+    script.add("INSERT INTO " + book + " FROM " + stage);
+    script.addAll(List.of(emptying.replace("@", stage).split(";")));
+    twins.sql("CREATE TABLE " + stage + " (n INTEGER)");
+    twins.sql("CREATE TABLE " + book + " (n INTEGER)");
+    twins.ok(List.of("snapshot", "create", folder, "both"));
+    twins.ok(List.of("snapshot", "create", folder + "/book", "one"));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      run(script);
+      assertThat(twins.sql("FROM " + book)).isEqualTo("n\n1\n");
+      twins.ok(List.of("snapshot", "restore", folder + "/book", "one"));
+      run(script.subList(0, 1));
+      assertThat(twins.refused(script.get(1), "--token=1" + script.get(1)))
+          .contains(folder + "/stage", "new tokens");
+      twins.ok(List.of("snapshot", "restore", folder, "both"));
+    }
+  }
+
+  @Test
+  void anUndoneStatementTakesACorrectedFile() throws Exception {
+    twins.sql("CREATE TABLE '/mended' (n INTEGER)");
+    twins.ok(List.of("snapshot", "create", "/mended", "before"));
+    for (int n = 1; n <= 2; n++) {
+      twins.put("mending", "SELECT " + n + " AS n");
+      run(List.of("INSERT INTO '/mended' FROM '/mending'"));
+      assertThat(twins.sql("FROM '/mended'")).isEqualTo("n\n" + n + "\n");
+      twins.ok(List.of("snapshot", "restore", "/mended", "before"));
+    }
+  }
+
+  @Test
+  void aStatementIsNotSkippedOnceItsTableHasBeenMadeAgain() {
+    String create = "CREATE OR REPLACE TABLE '/again' AS SELECT 1 AS n";
+    String update = "UPDATE '/again' SET n = n * 2";
+    twins.sql(create, "--token=a");
+    twins.sql(update, "--token=b");
+    twins.sql(create, "--token=a2");
+    assertThat(twins.refused(update, "--token=b")).contains("made anew", "new token");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      twins.sql(create, "--token=a2");
+      twins.sql(update, "--token=b2");
+    }
+    twins.sql(create, "--token=a");
+    assertThat(twins.sql("FROM '/again'")).isEqualTo("n\n2\n");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "reworded_create_skips_rest_of_script",
+      rank = Rank.LOST_DATA,
+      summary =
+          "If a script's `CREATE OR REPLACE` is reworded and alone gets a new token, the table's"
+              + " later statements are skipped.",
+      failsWith = "the UPDATE was skipped")
+  void norOnceItHasBeenMadeAgainInOtherWords() {
+    String update = "UPDATE '/reworded' SET n = n * 2";
+    twins.sql("CREATE OR REPLACE TABLE '/reworded' AS SELECT 1 AS n", "--token=a");
+    twins.sql(update, "--token=b");
+    twins.sql("CREATE OR REPLACE TABLE '/reworded' AS SELECT 5 AS n", "--token=a2");
+    String said = twins.run(List.of("sql", update, "--token=b")).err();
+    assertThat(said.contains("made anew") || twins.sql("FROM '/reworded'").equals("n\n10\n"))
+        .as("the UPDATE was skipped")
+        .isTrue();
   }
 
   @Test

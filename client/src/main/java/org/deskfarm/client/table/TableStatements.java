@@ -93,7 +93,7 @@ public final class TableStatements {
       return Optional.of(done);
     }
     throw new RefusedStatementException(
-        "Job %d has run this statement under that token, and it no longer fits its tables. Leave it out, or mend it and give it a new token.\n%s"
+        "Job %d has run this statement under that token, and it no longer fits its tables. Leave it out, or mend it and give new tokens to it and to the statements that are to follow it.\n%s"
             .formatted(done.getJob(), unfit.getMessage()));
   }
 

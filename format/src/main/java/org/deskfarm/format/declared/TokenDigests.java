@@ -30,6 +30,11 @@ public final class TokenDigests {
         fingerprint(given.getStatementDigest(), given.getParametersDigest()));
   }
 
+  /** The same under any token, and with any parameters. */
+  public static long making(String user, ByteString statement) {
+    return Digests.of(HexFormat.of().formatHex(statement.toByteArray()) + user);
+  }
+
   /** The token is mixed into both, so a table's readers can't test guesses at the text alone. */
   public static TableToken.Builder of(String user, String token, ByteString fingerprint) {
     String own = user + "\n" + token;

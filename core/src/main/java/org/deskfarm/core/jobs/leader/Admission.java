@@ -108,7 +108,8 @@ public final class Admission {
       job.clearSnapshots().addAllSnapshots(fetched.snapshotsOf(typed.getInputsList()));
       if (TableChanges.isChange(job) && !output.isEmpty()) {
         statementTokens.complete(job, fetched.versions(), user);
-        Optional<Submission.Builder> repeated = statementTokens.repeated(job.build(), user);
+        Optional<Submission.Builder> repeated =
+            statementTokens.repeated(job.build(), fetched.versions(), user);
         if (repeated.isPresent()) {
           return repeated.get();
         }

@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.leader;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.deskfarm.core.env.Identity;
@@ -49,9 +50,7 @@ final class StatementTokens {
     String table = job.getOutput();
     QueryPlan plan = job.getProgram().getQuery();
     TableChange.Builder change = job.getProgramBuilder().getQueryBuilder().getChangeBuilder();
-    boolean inherits =
-        !job.getToken().isEmpty()
-            || read.stream().anyMatch(each -> Selection.covers(each.getPath(), table));
+    boolean inherits = !job.getToken().isEmpty() || includes(read, table);
     change
         .setReplacedCommit(storage.tables().commitAt(table))
         .setInheritsTokens(inherits)
@@ -61,13 +60,53 @@ final class StatementTokens {
     if (!job.getToken().isEmpty()) {
       var fingerprint =
           TokenDigests.fingerprint(plan.getStatementDigest(), plan.getParametersDigest());
-      change.setToken(
-          TokenDigests.of(user.name(), job.getToken(), fingerprint).setInputs(inputs(read, table)));
+      TableToken.Builder token =
+          TokenDigests.of(user.name(), job.getToken(), fingerprint)
+              .setInputs(inputs(read, table))
+              .addAllReaders(readers(table, user));
+      if (change.getBaseCommit() == 0 && !includes(read, table)) {
+        token.setMaking(TokenDigests.making(user.name(), plan.getStatementDigest()));
+      }
+      change.setToken(token);
+    }
+  }
+
+  /** The user's statements that have read a table, for another, since its last token acted. */
+  private List<Long> readers(String table, Identity user) {
+    long last = storage.tables().tokens().lastJob(table);
+    return jobs.histories()
+        .all()
+        .filter(job -> job.id() > last && job.state() == JobState.COMMITTED)
+        .filter(job -> !job.token().isEmpty() && job.user().equals(user.name()))
+        .sorted(Comparator.comparingLong(JobHistory::id))
+        // Such a change has been undone, so those that follow it read other rows.
+        .takeWhile(job -> !job.view().getOutput().equals(table))
+        .filter(job -> includes(job.recipe().getVersionsList(), table))
+        .map(job -> tokenOf(job).getStatement())
+        .distinct()
+        .toList();
+  }
+
+  private static boolean includes(List<VersionRead> read, String table) {
+    return read.stream().anyMatch(each -> Selection.covers(each.getPath(), table));
+  }
+
+  /** A statement that has been undone can't act again on a table that its script went on to use. */
+  private void checkInputsWentBack(TableToken asked, List<VersionRead> read) {
+    for (VersionRead each : read) {
+      String input = storage.spelling(TableChanges.tableOf(each.getPath()));
+      Optional<Long> later = storage.tables().tokens().changedAfter(input, asked);
+      if (later.isPresent()) {
+        throw new Refused(
+            Reason.EXISTS,
+            "this statement has run under that token and been undone, but job %d went on to change %s, which it reads. Nothing was done now. Restore that table too, or else give new tokens to this statement and to all that change that table"
+                .formatted(later.get(), input));
+      }
     }
   }
 
   /** The outcome of a {@link #complete} change that has acted already, or is about to. */
-  Optional<Submission.Builder> repeated(SubmitJob job, Identity user) {
+  Optional<Submission.Builder> repeated(SubmitJob job, List<VersionRead> read, Identity user) {
     TableChange change = job.getProgram().getQuery().getChange();
     if (!change.hasToken()) {
       return Optional.empty();
@@ -79,11 +118,12 @@ final class StatementTokens {
     if (done.isPresent() && done.get().getInputs() != asked.getInputs()) {
       throw new Refused(
           Reason.EXISTS,
-          "job %d has run this statement under that token, but something that it reads has changed since. Nothing was done now. Give it a new token to run it on today's input too, or else leave it out"
+          "job %d has run this statement under that token, but something that it reads has changed since. Nothing was done now. To run it on today's input too, give new tokens to it and to the statements that are to follow it. Or else leave it out"
               .formatted(done.get().getJob()));
     } else if (done.isPresent()) {
       return Optional.of(submission.setRepeats(told(done.get(), job.getOutput(), user)));
     }
+    checkInputsWentBack(asked, read);
     for (JobStatus running : jobs.unfinished()) {
       JobHistory other = jobs.history(running.getJob());
       if (other.token().equals(job.getToken()) && other.user().equals(user.name())) {
@@ -100,7 +140,16 @@ final class StatementTokens {
   }
 
   private Optional<TableToken> spent(String table, TableToken asked) {
-    return storage.tables().tokens().find(table, asked, unlisted(table));
+    Optional<TableToken> done = storage.tables().tokens().find(table, asked, unlisted(table));
+    Optional<Long> remade =
+        done.flatMap(token -> storage.tables().tokens().remadeSince(table, token));
+    if (remade.isPresent()) {
+      throw new Refused(
+          Reason.EXISTS,
+          "this statement has run under that token, but %s has since been made anew, by job %d. Nothing was done now. Give it a new token to run it on that table too, or else leave it out"
+              .formatted(table, remade.get()));
+    }
+    return done;
   }
 
   /** Whether its table is just as it left it, and is better made anew. */

@@ -44,10 +44,42 @@ public final class SpentTokens {
     if (found.isPresent() && found.get().getStatement() != asked.getStatement()) {
       throw new Refused(
           EXISTS,
-          "that token belongs to %s, which is another statement; give this one a new token"
+          "that token belongs to %s, which is another statement; give new tokens to this one and to the table's later ones"
               .formatted(isOfDrop(found.get()) ? "a DROP" : "job " + found.get().getJob()));
     }
     return found;
+  }
+
+  /** The job that has made the table anew since a token acted, by the statement that first did. */
+  public Optional<Long> remadeSince(String path, TableToken done) {
+    List<TableToken> all = at(path).toList();
+    int place = all.indexOf(done);
+    if (place < 0 || isOfDrop(done)) {
+      return Optional.empty();
+    }
+    long making =
+        all.stream()
+            .limit(place)
+            .mapToLong(TableToken::getMaking)
+            .reduce(0, (earlier, later) -> later == 0 ? earlier : later);
+    return all.stream()
+        .skip(place)
+        .filter(token -> making != 0 && making != done.getMaking() && token.getMaking() == making)
+        .map(TableToken::getJob)
+        .findFirst();
+  }
+
+  /** The job that changed this table once a statement had read it, if that change still stands. */
+  public Optional<Long> changedAfter(String path, TableToken reader) {
+    return at(path)
+        .filter(token -> token.getReadersList().contains(reader.getStatement()))
+        .map(TableToken::getJob)
+        .findFirst();
+  }
+
+  /** The last job whose token stands at this name, or 0. */
+  public long lastJob(String path) {
+    return at(path).mapToLong(TableToken::getJob).max().orElse(0);
   }
 
   /** When the table's lineage began, if its tokens are still only in the jobs' histories. */
