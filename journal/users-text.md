@@ -32,3 +32,11 @@ On 4,000 tied rows in 8 files, the old form gave 14 mixed rows, and the new none
 | Check names in SQL, with `alias(#1)` | Tried. It isn't folded, so it would be evaluated in a fragment, where names differ |
 | Rename by name | After a reordering it gives an answer that DuckDB wouldn't |
 | **Impose only listed names, and have the planner check them** | A waiting query carries the checks to its planning task. A query with no star needs none, so 0.6.0's views of that kind all work |
+
+A view of 0.6.0 that lists names for a star looks just like one whose table's columns were renamed.
+
+| Option | Outcome |
+|---|---|
+| Pass it if none of its names is in another place | `reserve` could give a new `fee`, and a listed view would follow a reordering |
+| Read its statement from its job | It lapses after 500 jobs |
+| **Pass it if its tables have had their names since before it** | A declared table's columns never change, and a replacement, move or restore dates its name anew. It trusts the leaders' dates. A folder of files has no such proof |

@@ -10,4 +10,4 @@
 
 **Test.** `ChangedTablesIT.aViewNeverGivesOneColumnUnderAnothersName`.
 
-**Cost.** 0.6.0 didn't note which names were listed. So its views that renamed a star's columns must be made again.
+**Cost.** 0.6.0 didn't note which names were listed. So some of its views that renamed a star's columns must be made again.

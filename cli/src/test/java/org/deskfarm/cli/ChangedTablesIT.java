@@ -13,6 +13,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.deskfarm.client.Cluster;
+import org.deskfarm.client.Jobs;
+import org.deskfarm.client.table.Queries;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.query.Cutter;
+import org.deskfarm.sql.plan.QueryPlanner;
+import org.deskfarm.sql.run.DuckDbDatabase;
+import org.deskfarm.sql.run.DuckDbLibrary;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -283,6 +293,68 @@ final class ChangedTablesIT extends WithTwins {
   }
 
   @Test
+  void anOldViewKeepsItsListedNamesWhileItsTablesStand() throws Exception {
+    twins.sql("CREATE TABLE '/other/t' AS SELECT 10 AS paid, 1 AS id");
+    twins.sql("CREATE TABLE '/old/t' AS SELECT 1 AS id, 10 AS paid");
+    twins.sql("CREATE VIEW '/old-inner' AS FROM '/old/t'");
+    makeAsRelease06("CREATE VIEW '/old-view' (claim, amount) AS FROM '/old-inner'");
+    twins.sql("UPDATE '/old/t' SET paid = 20");
+    assertThat(twins.sql("FROM '/old-view'")).isEqualTo("claim,amount\n1,20\n");
+
+    twins.ok(List.of("mv", "/old", "/older"));
+    twins.ok(List.of("mv", "/other", "/old"));
+    assertThat(twins.refused("FROM '/old-view'")).contains("Make it again");
+
+    makeAsRelease06("CREATE VIEW '/older/view' (claim, amount) AS FROM '/older/t'");
+    twins.sql("CREATE OR REPLACE TABLE '/older/t' AS SELECT paid, id FROM '/older/t'");
+    assertThat(twins.refused("FROM '/older/view'")).contains("Make it again");
+    twins.sql("CREATE VIEW IF NOT EXISTS '/older/view' AS SELECT 1", "--token=view");
+    assertThat(twins.refused("FROM '/older/view'")).contains("Make it again");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "upgrade_refuses_view_of_files_with_listed_names",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A view of 0.6.0 that lists names for a `SELECT *` must be made again if it reads plain"
+              + " files, or for a query that waits.",
+      failsWith = "Make it again")
+  void anOldViewOfAFileKeepsThemToo() throws Exception {
+    twins.put("old-file", "SELECT 1 AS id, 10 AS paid");
+    makeAsRelease06("CREATE VIEW '/of-file' (claim, amount) AS FROM '/old-file'");
+    assertThat(twins.sql("FROM '/of-file'")).isEqualTo("claim,amount\n1,10\n");
+  }
+
+  /** That didn't note which names a view's statement listed. */
+  private void makeAsRelease06(String view) throws Exception {
+    var statement = new Queries.Statement(view, Map.of(), Cutter.usualLimits(1 << 30));
+    var deaf =
+        new Jobs.Watcher() {
+          @Override
+          public void running(JobStatus job) {}
+
+          @Override
+          public void outOfTouch(String cause) {}
+        };
+    try (Cluster cluster = farm.connect();
+        var planner = new QueryPlanner(new DuckDbDatabase(DuckDbLibrary.load()))) {
+      var job =
+          cluster
+              .statements()
+              .plan(planner, statement, Jobs.newSubmit("view").build(), deaf)
+              .orElseThrow()
+              .toBuilder();
+      job.getProgramBuilder()
+          .getQueryBuilder()
+          .getChangeBuilder()
+          .getDefinitionBuilder()
+          .clearRenamed();
+      twins.ok(List.of("job", "wait", "" + cluster.jobs().submit(job.build()).getJob()));
+    }
+  }
+
+  @Test
   void aViewNeverGivesOneColumnUnderAnothersName() throws Exception {
     both("CREATE TABLE '/shift/t' AS SELECT 'P1' AS policy, 100 AS paid, 7 AS reserve");
     both("CREATE VIEW '/shift/all' AS FROM '/shift/t'");
@@ -381,24 +453,41 @@ final class ChangedTablesIT extends WithTwins {
     outcomes.put(
         "AND " + largest + " WHEN MATCHED" + large + "WHEN NOT MATCHED BY SOURCE" + small,
         "large,large,100\nsmall,small,3900\n");
+    String reset =
+        "CREATE OR REPLACE TABLE '/triage' AS SELECT id, '' AS band, '' AS desk FROM '/tied-*.csv'";
+    String[] spread = {"--broadcast=0", "--one-task=2kB", "--maps=8", "--reducers=3"};
     for (var outcome : outcomes.entrySet()) {
-      twins.sql(
-          "CREATE OR REPLACE TABLE '/triage' AS SELECT id, '' AS band, '' AS desk FROM"
-              + " '/tied-*.csv'");
-      twins.sql(
-          merge + outcome.getKey(), "--broadcast=0", "--one-task=2kB", "--maps=8", "--reducers=3");
+      twins.sql(reset);
+      twins.sql(merge + outcome.getKey(), spread);
       assertThat(
               twins.sql(
                   "SELECT band, desk, count(*) AS n FROM '/triage' GROUP BY ALL ORDER BY ALL"))
           .as(outcome.getKey())
           .isEqualTo("band,desk,n\n" + outcome.getValue());
     }
-    // Each row's own subquery may take another of the tied rows, so any number may be large.
+    // Each row's own subquery may take another of the tied rows, so any number may be large. But a
+    // row below 10 ties with none, and each row must take just one clause.
     String first =
-        "s.id = (SELECT id FROM '/tied-*.csv' o WHERE o.id % 10 = s.id % 10 ORDER BY paid LIMIT 1)";
-    twins.sql(merge + "WHEN MATCHED AND " + first + large + "WHEN MATCHED" + small, "--maps=8");
-    assertThat(twins.sql("SELECT count(*) AS n FROM '/triage' WHERE band = desk"))
-        .isEqualTo("n\n4000\n");
+        "WHEN MATCHED AND s.id = (SELECT id FROM '/tied-*.csv' o WHERE o.id % 10 = s.id % 10 AND"
+            + " (o.id < 10) = (s.id < 10) ORDER BY paid LIMIT 1)";
+    String tally =
+        "SELECT count(*) FILTER (band = 'large' AND desk = 'large' AND id < 10) AS sure, count(*)"
+            + " FILTER (band <> desk OR band = '') AS wrong, count(DISTINCT id) = count(*) AS once"
+            + " FROM '/triage'";
+    for (String otherwise : List.of(small, " THEN DELETE")) {
+      twins.sql(reset);
+      assertThat(twins.sql(merge + first + large + "WHEN MATCHED" + otherwise, spread))
+          .isEqualTo("4000\n");
+      assertThat(twins.sql(tally)).as(otherwise).isEqualTo("sure,wrong,once\n10,0,true\n");
+      assertThat(
+              twins.sql(
+                  otherwise.equals(small)
+                      ? "SELECT 4000 - count(*) AS n FROM '/triage' WHERE band IN ('large',"
+                            + " 'small')"
+                      : "SELECT count(*) AS n FROM '/triage' WHERE band IS DISTINCT FROM 'large'"))
+          .as(otherwise)
+          .isEqualTo("n\n0\n");
+    }
     assertThat(
             twins.refused(
                 merge

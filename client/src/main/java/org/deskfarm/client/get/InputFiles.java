@@ -51,9 +51,7 @@ public record InputFiles(List<NamedFile> files, List<String> leftOut, List<Named
           }
           throw new ViewFound(
               table,
-              Paths.names(table).size() == depth
-                  ? file.getManifest().getTable().getHead().getDefinition()
-                  : null,
+              Paths.names(table).size() == depth ? file.getManifest().getTable().getHead() : null,
               OpenedVersion.of(opened));
         } else if (TableNames.isSideFile(inTable) && Paths.names(judged).size() >= depth) {
           sideFiles.add(file);

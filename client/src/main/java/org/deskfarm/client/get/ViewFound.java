@@ -2,6 +2,7 @@ package org.deskfarm.client.get;
 
 import org.deskfarm.format.declared.TableNames;
 import org.deskfarm.format.wire.TableDefinition;
+import org.deskfarm.format.wire.TableHead;
 import org.jspecify.annotations.Nullable;
 
 /** A reader has met a view, which only a statement can expand. */
@@ -14,9 +15,17 @@ public final class ViewFound extends NotATable {
   /** Its {@code OpenedVersion}. */
   public final long version;
 
-  ViewFound(String path, @Nullable TableDefinition definition, long version) {
+  /** When it was defined, or 0 if that is unknown. */
+  public final long madeMillis;
+
+  ViewFound(String path, @Nullable TableHead head, long version) {
     super(TableNames.whyUnread(path));
-    this.definition = definition;
+    definition = head == null ? null : head.getDefinition();
+    // A CREATE VIEW IF NOT EXISTS that spends a token stores the old definition under a new date.
+    madeMillis =
+        head != null && head.getTokenFiles().getCommitsCount() == 0
+            ? head.getLineage().getCreatedMillis()
+            : 0;
     this.version = version;
   }
 }

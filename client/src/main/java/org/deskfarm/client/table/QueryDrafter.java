@@ -39,6 +39,7 @@ import org.deskfarm.sql.plan.FileNames;
 import org.deskfarm.sql.plan.HiddenColumns;
 import org.deskfarm.sql.plan.QueryPlanner;
 import org.deskfarm.sql.plan.QueryTables;
+import org.deskfarm.sql.plan.RefusedStatementException;
 import org.deskfarm.sql.plan.StoredAnswers;
 
 /**
@@ -104,7 +105,15 @@ final class QueryDrafter {
     for (String path : paths) {
       var _ = describe(path);
     }
-    StoredViews.checks(found).forEach(view -> planner.check(view, path -> known(path).table));
+    for (var view : StoredViews.checks(found)) {
+      try {
+        planner.check(view, path -> known(path).table);
+      } catch (RefusedStatementException shifted) {
+        if (!views.hasFirstTables(view.getPath(), tables)) {
+          throw shifted;
+        }
+      }
+    }
     return draft(
         new Queries.Statement(text, statement.parameters(), statement.limits(), statement.typed()),
         paths,

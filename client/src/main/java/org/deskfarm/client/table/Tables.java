@@ -21,6 +21,7 @@ import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.OpenedVersion;
 import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.infer.Inference;
 import org.deskfarm.engine.input.scan.Readers;
@@ -61,6 +62,26 @@ public final class Tables {
     this.store = store;
     this.jobs = jobs;
     surveys = new Surveys(names, store, jobs, priority);
+  }
+
+  /** Whether a declared table or a view has had this name, unreplaced, since before then. */
+  boolean hasStoodSince(String path, long millis) throws IOException, InterruptedException {
+    String table = Paths.tidyPattern(path);
+    if (table.contains("@")) {
+      return false;
+    }
+    // It may have come with a folder that it is in.
+    for (String at = table; !at.equals(Paths.ROOT); at = Paths.parent(at)) {
+      List<Entry> found = names.find(at);
+      if (found.size() != 1
+          || !found.getFirst().getPath().equals(at)
+          || found.getFirst().getClosed()
+          || found.getFirst().getNaming().getMillis() >= millis
+          || (at.equals(table) && !found.getFirst().getTable())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** For a query of this priority. */

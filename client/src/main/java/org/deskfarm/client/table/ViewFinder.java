@@ -24,6 +24,7 @@ final class ViewFinder {
   private final Opener opener;
   private final Map<String, TableDefinition> views = new HashMap<>();
   private final Map<String, Long> versions = new HashMap<>();
+  private final Map<String, Long> dates = new HashMap<>();
 
   ViewFinder(QueryPlanner planner, Opener opener) {
     this.planner = planner;
@@ -40,6 +41,29 @@ final class ViewFinder {
     Map<String, TableDefinition> found = new LinkedHashMap<>();
     add(paths, new HashSet<>(), found);
     return found;
+  }
+
+  /**
+   * Whether a view that has no note of its query's columns reads the very tables that it was made
+   * on, whose columns never change. To be asked once those have been opened.
+   */
+  boolean hasFirstTables(String path, Tables tables) throws IOException, InterruptedException {
+    TableDefinition view = views.get(path);
+    return view != null
+        && !view.hasRenamed()
+        && readsOnlyOlder(view, dates.getOrDefault(path, 0L), tables);
+  }
+
+  private boolean readsOnlyOlder(TableDefinition view, long millis, Tables tables)
+      throws IOException, InterruptedException {
+    for (String path : planner.paths(view.getView())) {
+      TableDefinition inner = views.get(path);
+      if (!tables.hasStoodSince(path, millis)
+          || (inner != null && !readsOnlyOlder(inner, millis, tables))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void add(List<String> paths, Set<String> entered, Map<String, TableDefinition> found)
@@ -66,6 +90,7 @@ final class ViewFinder {
       }
       views.put(path, view.definition);
       versions.put(path, view.version);
+      dates.put(path, view.madeMillis);
     }
     return views.get(path);
   }
