@@ -483,7 +483,7 @@ final class ChangedTablesIT extends WithTwins {
               twins.sql(
                   otherwise.equals(small)
                       ? "SELECT 4000 - count(*) AS n FROM '/triage' WHERE band IN ('large',"
-                            + " 'small')"
+                          + " 'small')"
                       : "SELECT count(*) AS n FROM '/triage' WHERE band IS DISTINCT FROM 'large'"))
           .as(otherwise)
           .isEqualTo("n\n0\n");
