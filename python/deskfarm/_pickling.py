@@ -1,5 +1,6 @@
 """Pickles a call and its items, so that an item has one copy of each module, class and variable."""
 
+import dataclasses
 import decimal
 import functools
 import io
@@ -225,6 +226,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return _task.global_generator, (module,)
         if _is_generator(value) or _is_seed(value):
             self.generators.append(value)
+        elif value is dataclasses.MISSING:
+            # By name, since a copy would pass for a field's default.
+            return "MISSING"
         elif is_own_class(value):
             made = common.classes.setdefault(value, [])
             if _own_classes.can_reduce(value):

@@ -15,6 +15,9 @@ def as_table(frame: Any, *, unnamed_labels: bool = False) -> Any:
         index = frame.index
         named = any(name is not None for name in index.names)
         keeps_index = named or (unnamed_labels and index.inferred_type not in ("integer", "empty"))
+        if keeps_index and not named and _fits_only_text(pandas, index):
+            index = pandas.Index([None if gap else str(label) for label, gap in zip(index, index.isna())], object)
+            frame = frame.set_axis(index)
         table = pa.Table.from_pandas(frame, preserve_index=keeps_index)
         given = [column for _, column in frame.items()] + list(map(index.get_level_values, range(index.nlevels)))
     else:
@@ -46,6 +49,12 @@ def conform(made: Any, schema: Any) -> Any:
 
 def is_period(arrow_type: Any) -> bool:
     return bool(getattr(arrow_type, "extension_name", "") == "pandas.period")
+
+
+def _fits_only_text(pandas: Any, index: Any) -> bool:
+    """Whether its labels are intervals, or have a word such as "Total" among others."""
+    kinds = set(map(type, index)) if index.dtype.kind == "O" else set()
+    return pandas.Interval in kinds or (str in kinds and index.inferred_type in ("mixed", "mixed-integer"))
 
 
 def _check_labels(indexes: list[Any]) -> None:

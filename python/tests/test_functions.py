@@ -115,6 +115,13 @@ class Map(unittest.TestCase):
         self.assertEqual(farm.map(loss, [1, Year(0, 2.5), [3, Year(0, 4)]]), [1, 2.5, 7])
         self.assertEqual(farm.map(lambda item: item(Year(0, 5)), [loss, loss]), [5, 5])
 
+    def test_a_field_that_has_no_default_has_none_on_a_pc(self) -> None:
+        def required(_: int) -> list[str]:
+            return [each.name for each in dataclasses.fields(Year) if each.default is dataclasses.MISSING]
+
+        self.assertTrue(required(0))
+        self.assertEqual(farm.map(required, [0]), [required(0)])
+
     def test_a_task_has_one_copy_of_everything(self) -> None:
         table = {"rate": 0}
 

@@ -13,6 +13,7 @@ import random
 import subprocess
 import sys
 import tarfile
+import tempfile
 import unittest.mock
 import venv
 import zipfile
@@ -219,6 +220,17 @@ class Stored(unittest.TestCase):
         self.assertRaisesRegex(deskfarm.Error, "exists", farm.put_frame, {"n": [1]}, "/runs/frame")
         farm.put_frame(pa.table({"n": [1]})[:0], "/runs/frame", replace=True)
         self.assertEqual(farm.sql("FROM '/runs/frame'").to_arrow().to_pydict(), {"n": []})
+
+    def test_a_total_row_and_intervals_are_labelled_by_text(self) -> None:
+        import pandas
+        bands, spelled = pandas.interval_range(0, 2), ["(0, 1]", "(1, 2]"]
+        cases: list[tuple[Any, Any]] = [
+            ([0, "Total"], ["0", "Total"]), ([date(2024, 1, 2), "Total"], ["2024-01-02", "Total"]),
+            ([None, "Total"], [None, "Total"]), (bands, spelled), (pandas.CategoricalIndex(bands), spelled)]
+        for number, (index, labels) in enumerate(cases):
+            farm.put_frame(pandas.DataFrame({"paid": [1, 2]}, index), f"/runs/spelled{number}")
+            rows = farm.cursor().execute(f"FROM '/runs/spelled{number}' ORDER BY paid").fetchall()
+            self.assertEqual(rows, list(zip([1, 2], labels)))
 
     def test_a_frame_keeps_its_labels(self) -> None:
         import pandas
@@ -453,6 +465,31 @@ class KnownBugs(unittest.TestCase):
             return [next(iter(view)) for view in views]
 
         self.assertEqual(farm.map(stress, [0]), [["b", 5, 2]], "the views are stale")
+
+    def test_a_method_finds_its_object_in_a_table(self) -> None:
+        @dataclasses.dataclass(frozen=True)
+        class Cell:
+            line: str
+
+            def loading(self) -> float:
+                return loadings.get(self, 1.0)
+
+        loadings: dict[Cell, float] = {Cell("motor"): 1.25}
+        self.assertEqual(farm.map(lambda line: Cell(line).loading(), ["motor"]), [1.25], "the key is missed")
+
+    def test_an_import_that_never_runs_does_no_harm(self) -> None:
+        class Model:
+            def run(self, seed: int) -> int:
+                return 2 * seed
+
+            def save(self) -> None:
+                from database import link  # type: ignore[import]
+                link.commit()
+
+        with tempfile.TemporaryDirectory() as folder, unittest.mock.patch.object(sys, "path", [folder, *sys.path]):
+            Path(folder, "database.py").write_text("import sqlite3\nlink = sqlite3.connect(':memory:')\n")
+            Model().save()
+            self.assertEqual(farm.map(Model().run, [1]), [2])
 
     def test_a_frame_keeps_an_unnamed_index_of_years(self) -> None:
         import pandas

@@ -129,6 +129,32 @@ final class PythonIT {
     unittest(farm.profile(), "runs.KnownBugs.test_a_frame_keeps_an_unnamed_index_of_years");
   }
 
+  @Test
+  @KnownBug(
+      slug = "instances_are_built_before_their_class",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "If a Python method uses a global or class attribute that holds objects of its own class,"
+              + " a PC builds those wrongly: a dict or set misses them as keys, `__setstate__` is"
+              + " skipped, and a NamedTuple fails. Use a plain function in place of the method.",
+      failsWith = "the key is missed")
+  void aMethodFindsItsObjectInATable() throws Exception {
+    unittest(farm.profile(), "runs.KnownBugs.test_a_method_finds_its_object_in_a_table");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "unused_import_fails_function",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "`farm.map` fails if one of your modules holds a connection, a lock or a very large"
+              + " table, and is imported by a method that never runs, or by a script whose function"
+              + " calls `globals()`. 0.6.0 ran these. Make it inside a function instead.",
+      failsWith = "cannot pickle 'sqlite3.Connection'")
+  void anImportThatNeverRunsDoesNoHarm() throws Exception {
+    unittest(farm.profile(), "runs.KnownBugs.test_an_import_that_never_runs_does_no_harm");
+  }
+
   private static List<Integer> waitingAt(Path gate) {
     return IntStream.range(0, PEERS)
         .filter(peer -> Files.exists(gate.resolve("" + peer)))
