@@ -31,7 +31,7 @@ The first row is the design's fault and no slip. The PC that fails earliest has 
 - A doubted output never counts. Its PC gets no more of the job's tasks, and its other attempts are dropped. What it won without a doubt stays.
 - The job fails if half of the PCs that were given its maps, or its reduces, have left. Otherwise a harmless error would drive out every sound PC, and leave the job to one that fails in silence.
 - It fails if one task is doubted on three PCs, so one bad record costs three attempts and not half an office.
-- An output with no doubt, but fewer records than a doubted one of its task, is dropped once. The next PC's counts.
+- An output with no doubt, but fewer records than a doubted one of its task, is dropped once. The next PC's counts. So a doubted task [stays in one piece](bugs/departure_forgets_doubted_length.md) until it is won.
 - `--allow errors` turns all that off. It is part of the program, so kept state that was made with it is not reused without it.
 
 "Half" needed two refinements, both found by thinking the first attempts through. A faulty PC finishes first, so PCs count from when they are given a task, and not from when they finish one.

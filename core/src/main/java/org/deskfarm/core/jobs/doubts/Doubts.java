@@ -49,7 +49,7 @@ public final class Doubts {
   private final boolean ignored;
   private final Kind maps = new Kind();
   private final Kind reduces = new Kind();
-  private final Map<Integer, DoubtedTask> open = new HashMap<>();
+  private final Map<TaskName, DoubtedTask> open = new HashMap<>();
   private int office;
   private @Nullable String failure;
 
@@ -68,7 +68,7 @@ public final class Doubts {
   public Verdict judge(TaskName task, String pc, TaskResult result) {
     long records = result.getOutput().getOutputRecords();
     if (ignored || result.getDoubtsCount() == 0) {
-      DoubtedTask doubted = open.get(Tasks.key(task));
+      DoubtedTask doubted = open.get(task);
       if (doubted != null
           && records < doubted.mostRecords
           && (doubted.shorterOn == null || doubted.shorterOn.equals(pc))) {
@@ -95,7 +95,7 @@ public final class Doubts {
   public void take(DoubtedOutput output) {
     TaskName task = output.getTask();
     String pc = output.getPeer();
-    DoubtedTask doubted = open.computeIfAbsent(Tasks.key(task), _ -> new DoubtedTask());
+    DoubtedTask doubted = open.computeIfAbsent(task, _ -> new DoubtedTask());
     doubted.mostRecords = Math.max(doubted.mostRecords, output.getRecords());
     if (output.getDoubts().isEmpty()) {
       doubted.shorterOn = pc;
@@ -122,12 +122,17 @@ public final class Doubts {
 
   /** An output that counts may yet be refused by the log, so its task is doubted until now. */
   public void won(TaskName task) {
-    open.remove(Tasks.key(task));
+    open.keySet().removeIf(doubted -> Tasks.overlap(doubted, task));
+  }
+
+  /** Whether the task must stay in one piece, so that its outputs' lengths can be compared. */
+  public boolean isOpen(TaskName task) {
+    return open.containsKey(task);
   }
 
   /** The PC that can't be given this task, since its output of it awaits a second PC's. */
   public @Nullable String ruledOut(TaskName task) {
-    DoubtedTask doubted = open.get(Tasks.key(task));
+    DoubtedTask doubted = open.get(task);
     return doubted == null ? null : doubted.shorterOn;
   }
 
@@ -153,7 +158,7 @@ public final class Doubts {
     if (open.isEmpty()) {
       return "";
     }
-    Kind kind = open.keySet().stream().anyMatch(task -> task >= 0) ? maps : reduces;
+    Kind kind = open.keySet().stream().allMatch(TaskName::hasRange) ? reduces : maps;
     return "a task's output may be short, and it waits for a PC that is busy or away: "
         + kind.lastDoubt;
   }

@@ -58,19 +58,20 @@ final class Backups {
     divided = new DividedMaps(job.spec);
   }
 
-  /** {@code doubled} are the tasks that have a backup already. */
+  /** {@code doubled} are the tasks that have a backup already, and {@code whole} can't be divided. */
   void review(
       Collection<Attempt> attempts,
       List<TaskName> lost,
       Predicate<Attempt> excused,
       Predicate<TaskName> doubled,
+      Predicate<TaskName> whole,
       boolean cloned) {
     stragglers.clear();
     Set<TaskName> due = new HashSet<>(lost);
     Predicate<Attempt> needed = each -> each.replaces == 0 || due.contains(each.task);
     findUnbacked(attempts, doubled);
     int peers = context.eligible.of(job).size();
-    attempts.forEach(each -> each.divisible = divided.mayDivide(each, peers));
+    attempts.forEach(each -> each.divisible = divided.mayDivide(each, peers) && !whole.test(each.task));
     // Reduces that wait for a map use nothing, and must leave the budget to it.
     stragglers.addAll(
         speculator.review(

@@ -149,11 +149,12 @@ final class Planner {
     progressedAt = startedAt;
   }
 
-  /** A doubted task stays in one piece, or its outputs' lengths could not be compared. */
+  /** Of two doubted maps that share a split only one is held, or each would wait for the other. */
   private void recall(DoubtedOutput output) {
     doubts.take(output);
-    if (!output.getSettled() && job.winners.open(output.getTask())) {
-      claims.hold(output.getTask());
+    TaskName task = output.getTask();
+    if (!output.getSettled() && job.winners.open(task) && (task.hasRange() || isPending(task))) {
+      claims.hold(task);
     }
   }
 
@@ -402,6 +403,9 @@ final class Planner {
     } else if (attempt.task.getSample()) {
       sampler.ended();
     } else {
+      if (doubts.isOpen(attempt.task) && job.winners.open(attempt.task)) {
+        claims.retry(attempt);
+      }
       claims.release(attempt.task);
       backups.ended(attempt);
     }
@@ -502,7 +506,7 @@ final class Planner {
     claims.review(attempts, lost);
     // A passing job is as slow as its slowest task, and short maps make way with no work lost.
     boolean cloned = context.fullOfShortMaps && sizer.passing();
-    backups.review(attempts, lost, excused, claims::doubled, cloned);
+    backups.review(attempts, lost, excused, claims::doubled, doubts::isOpen, cloned);
     costs.offer(
         Stream.concat(claims.reruns.stream(), backups.wanted()).toList(),
         Stream.concat(claims.reruns.stream(), claims.retries.stream()).toList());

@@ -47,6 +47,6 @@ public final class LoggedDoubts {
   }
 
   private static boolean isOf(DoubtedOutput output, TaskName task) {
-    return Tasks.key(output.getTask()) == Tasks.key(task);
+    return Tasks.overlap(output.getTask(), task);
   }
 }

@@ -66,6 +66,26 @@ class DoubtsTest {
     assertThat(doubts.obstacle()).isEmpty();
   }
 
+  @Test
+  void aMapOfAnotherBandNeitherMeetsTheLengthNorEndsTheDoubt() {
+    TaskName doubted = TASK.toBuilder().setBands(1).build();
+    TaskName twin = TASK.toBuilder().setBands(2).build();
+    doubts.judge(doubted, "a", output(200, "logger: not found"));
+
+    assertThat(doubts.judge(twin, "b", output(100))).isEqualTo(COUNTS);
+    doubts.won(twin);
+    assertThat(doubts.judge(doubted, "c", output(100))).isEqualTo(NEEDS_SECOND_PC);
+  }
+
+  @Test
+  void aWinnerOfSomeOfItsSplitsEndsATasksDoubt() {
+    doubts.judge(TASK.toBuilder().addSplits(1).build(), "a", output(200, "logger: not found"));
+
+    doubts.won(TaskName.newBuilder().addSplits(1).build());
+
+    assertThat(doubts.obstacle()).isEmpty();
+  }
+
   private Verdict judge(String pc, TaskResult result) {
     doubts.given(TASK, pc);
     return doubts.judge(TASK, pc, result);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.deskfarm.core.env.Timing;
+import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.SubmitJob;
@@ -166,6 +167,50 @@ class DoubtedOutputsTest {
 
     scene.awaitCommit(job);
     assertThat(scene.office.attempts).allMatch(attempt -> attempt.task.hasReduce());
+  }
+
+  @EverySeed
+  void aDoubtedMapIsStillComparedAfterThePcThatRepeatsItHasLeft(long seed) {
+    var scene = new Scene(seed, new Office.Plan(9, 1, 1, 0), 24);
+    long whole = scene.awaitCommit(scene.submit(largeMaps(scene))).getOutputRecords();
+    long job = scene.submit(largeMaps(scene));
+    ModelAttempt first = scene.awaitAttempt(any -> any.name.getSplitsCount() > 1);
+    first.pc.doubts = task -> task.equals(first.name) ? MISSING : List.of();
+    ModelAttempt second = awaitRepeat(scene, first);
+
+    second.pc.leave();
+    ModelAttempt third = awaitRepeat(scene, second);
+    third.pc.extraRecords = task -> task.equals(third.name) ? -1 : 0;
+
+    assertThat(scene.awaitCommit(job).getOutputRecords()).isEqualTo(whole);
+  }
+
+  @EverySeed
+  void aJobThatFailedForDoubtsIsRetriedThoughAPcLeftMeanwhile(long seed) {
+    var scene = new Scene(seed, new Office.Plan(9, 1, 1, 0), 24);
+    long job = scene.submit(largeMaps(scene));
+    scene.office.ledger.jobs.mayFail.add(job);
+    ModelAttempt first = scene.awaitAttempt(any -> any.name.getSplitsCount() > 1);
+    scene.office.pcs.forEach(
+        pc -> pc.doubts = task -> Tasks.overlap(task, first.name) ? MISSING : List.of());
+    awaitRepeat(scene, first).pc.leave();
+    assertThat(scene.awaitEnd(job).getState()).isEqualTo(JobState.FAILED);
+    scene.office.pcs.forEach(pc -> pc.doubts = _ -> List.of());
+
+    assertThat(scene.retry(job).getRefusal().getMessage()).isEmpty();
+
+    scene.awaitCommit(job);
+  }
+
+  /** Each is made of the splits that its PC holds, so no two PCs would cut the same. */
+  private static SubmitJob.Builder largeMaps(Scene scene) {
+    return scene.job(Code.Kind.STEADY, 5_000, 0).clearMaps().setNoMapBackups(true);
+  }
+
+  /** The next attempt at any of its splits. */
+  private static ModelAttempt awaitRepeat(Scene scene, ModelAttempt last) {
+    return scene.awaitAttempt(
+        any -> any.startedAt > last.startedAt && Tasks.overlap(any.name, last.name));
   }
 
   private static void cutShort(Pc pc) {
