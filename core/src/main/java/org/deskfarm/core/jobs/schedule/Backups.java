@@ -58,7 +58,9 @@ final class Backups {
     divided = new DividedMaps(job.spec);
   }
 
-  /** {@code doubled} are the tasks that have a backup already, and {@code whole} can't be divided. */
+  /**
+   * {@code doubled} are the tasks that have a backup already, and {@code whole} can't be divided.
+   */
   void review(
       Collection<Attempt> attempts,
       List<TaskName> lost,
@@ -71,7 +73,8 @@ final class Backups {
     Predicate<Attempt> needed = each -> each.replaces == 0 || due.contains(each.task);
     findUnbacked(attempts, doubled);
     int peers = context.eligible.of(job).size();
-    attempts.forEach(each -> each.divisible = divided.mayDivide(each, peers) && !whole.test(each.task));
+    attempts.forEach(
+        each -> each.divisible = divided.mayDivide(each, peers) && !whole.test(each.task));
     // Reduces that wait for a map use nothing, and must leave the budget to it.
     stragglers.addAll(
         speculator.review(

@@ -394,7 +394,8 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     attempts.discardBegun(each -> each.overtaken(now) || planner.reduces.isHeldUp(each));
     Set<TaskName> overlong = planner.sizer.overlong(attempts.all());
     if (!overlong.isEmpty()) {
-      attempts.discardAll(each -> overlong.contains(each.task) && !planner.doubts.isOpen(each.task));
+      attempts.discardAll(
+          each -> overlong.contains(each.task) && !planner.doubts.isOpen(each.task));
     }
     slackMillis = planner.slackMillis();
 
