@@ -292,3 +292,4 @@ What became of the others is listed by subject: [jobs](settled-jobs.md), [losses
 - [Reports that name the right cause](truthful-reports.md)
 - [Settling the columns that a path gives](columns-from-paths.md)
 - [Long statements](long-statements.md)
+- [What became of 0.6.0's bugs](fixing-0.7.md)
