@@ -255,6 +255,66 @@ final class PostgresIT {
   }
 
   @Test
+  void quotedNumbersMeanWhatTheirPlacesWant() throws Exception {
+    String band = "CASE WHEN c IN ('1.10', '1.20') THEN 'a' ELSE 'b' END";
+    String ids = " FROM (VALUES (1), (2)) t(id) ";
+    assertThat(
+            answers("SELECT " + band + " AS v FROM (VALUES ('1.1'), ('x')) t(c) GROUP BY " + band))
+        .containsExactly("b");
+    assertThat(answers("SELECT id AS v" + ids + "WHERE '1.5' < id")).containsExactly("2");
+    assertThat(answers("SELECT id AS v, 0 AS pivot_id" + ids + "WHERE id > '1.5'"))
+        .containsExactly("2");
+    assertThat(answers("SELECT v" + ids + "JOIN (VALUES ('01', '0.5')) m(v, w) ON v::int = id"))
+        .containsExactly("01");
+    assertThat(
+            answers(
+                "SELECT CASE WHEN id = 1 THEN '1.1' ELSE '1.10' END AS v"
+                    + ids
+                    + "ORDER BY v::numeric, v"))
+        .containsExactly("1.1", "1.10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n::numeric * n::numeric * n::numeric", "n * 100000000::numeric"})
+  @KnownBug(
+      slug = "numeric_casts_now_overflow",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "On the PostgreSQL port, a product of three columns that are cast to a bare NUMERIC"
+              + " overflows above 100, and `n * 100::numeric` overflows as whole numbers do. Cast"
+              + " to a NUMERIC with a size.",
+      failsWith = "Overflow")
+  void aCastToNumericLeavesRoomForProducts(String product) throws Exception {
+    assertThat(answers("SELECT " + product + " AS v FROM (VALUES (50)) t(n)")).hasSize(1);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "quoted_fraction_spoils_heading",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "On the PostgreSQL port, an unnamed column such as `code = '1.10'` has getvariable in its"
+              + " heading, in place of the text. Name it with AS.",
+      failsWith = "heading of the column")
+  void aHeadingKeepsItsQuotedFraction() throws Exception {
+    try (Connection connection = connect(PASSWORD, "");
+        Statement query = connection.createStatement();
+        ResultSet row = query.executeQuery("SELECT c = '1.10' FROM (VALUES ('x')) t(c)")) {
+      assertThat(row.getMetaData().getColumnLabel(1))
+          .as("heading of the column")
+          .doesNotContain("getvariable");
+    }
+  }
+
+  private static List<String> answers(String statement) throws Exception {
+    try (Connection connection = connect(PASSWORD, "");
+        Statement query = connection.createStatement();
+        ResultSet rows = query.executeQuery(statement)) {
+      return column(rows, "v");
+    }
+  }
+
+  @Test
   void listsAndBytesAreReadInEachOfTheirSpellings() throws Exception {
     try (Connection connection = connect(PASSWORD, "");
         PreparedStatement query =

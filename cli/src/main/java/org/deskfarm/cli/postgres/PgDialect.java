@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.sql.plan.QueryParameters;
 
@@ -44,7 +45,11 @@ record PgDialect(String text, Map<String, PlanExpression> parameters) {
       Pattern.compile("'(?:-?\\d*\\.\\d+|\\\\x(?:\\p{XDigit}{2}){2,}+)'");
 
   private static final Pattern BEFORE_OPERAND =
-      Pattern.compile("[=<>+*/%(-]|between|and|when|then|else");
+      Pattern.compile("[=<>+*/%(-]|between|and|when|then|else|where|or|on|not|having");
+
+  private static final Pattern AFTER_KEY =
+      Pattern.compile(
+          "[,);]|having|order|limit|offset|fetch|window|qualify|union|except|intersect");
 
   /** The protocol's own have smaller numbers. */
   private static final int FIRST_ADDED = 1 << 16;
@@ -108,7 +113,8 @@ record PgDialect(String text, Map<String, PlanExpression> parameters) {
   private static String withUntypedValues(
       String statement, Map<String, PlanExpression> parameters) {
     List<MatchResult> tokens = PgText.tokens(statement);
-    if (tokens.stream().anyMatch(each -> each.group().matches("(?i)(un)?pivot\\w*"))) {
+    if (tokens.stream()
+        .anyMatch(each -> each.group().matches("(?i)(un)?pivot|pivot_(wider|longer)"))) {
       return statement;
     }
     var edited = new StringBuilder();
@@ -117,6 +123,8 @@ record PgDialect(String text, Map<String, PlanExpression> parameters) {
             && tokens.stream().anyMatch(each -> UNTYPED.matcher(each.group()).matches());
     // A column of the answer would be named after its parameter, but the first branch names it.
     boolean combined = false;
+    Map<Integer, Integer> repeats = repeatsOfKeys(tokens);
+    Map<Integer, String> names = new HashMap<>();
     int depth = 0;
     int done = 0;
     for (int at = 0; at < tokens.size(); at++) {
@@ -130,7 +138,10 @@ record PgDialect(String text, Map<String, PlanExpression> parameters) {
           && (BEFORE_OPERAND.matcher(before).matches()
               || (before.matches(",|select") && (depth > 0 || combined)))
           && !word(tokens, at + 1).matches("(?s)[:'].*")) {
-        String name = Integer.toString(FIRST_ADDED + parameters.size());
+        String name =
+            names.computeIfAbsent(
+                repeats.getOrDefault(at, at),
+                _ -> Integer.toString(FIRST_ADDED + parameters.size()));
         byte[] value = token.substring(1, token.length() - 1).getBytes(UTF_8);
         parameters.put(name, PgParameters.of(PgParameters.UNTYPED, false, value));
         edited.append(statement, done, tokens.get(at).start()).append(" $" + name + " ");
@@ -138,6 +149,47 @@ record PgDialect(String text, Map<String, PlanExpression> parameters) {
       }
     }
     return edited.append(statement, done, statement.length()).toString();
+  }
+
+  /**
+   * For each token that repeats a key of a GROUP BY, the key's own token. The two must get the same
+   * parameter, or DuckDB takes them for different expressions.
+   */
+  private static Map<Integer, Integer> repeatsOfKeys(List<MatchResult> tokens) {
+    List<String> words =
+        IntStream.range(0, tokens.size()).mapToObj(at -> word(tokens, at)).toList();
+    Map<Integer, Integer> repeats = new HashMap<>();
+    for (int at = 0; at < words.size(); at++) {
+      boolean more = words.get(at).equals("by") && word(tokens, at - 1).equals("group");
+      int start = at + 1;
+      while (more) {
+        int end = endOfKey(tokens, start);
+        List<String> key = words.subList(start, end);
+        if (key.size() > 1 && key.stream().anyMatch(each -> each.startsWith("'"))) {
+          for (int other = 0; other + key.size() <= words.size(); other++) {
+            if (key.equals(words.subList(other, other + key.size()))
+                && !word(tokens, other - 1).equals(".")) {
+              for (int step = 0; step < key.size(); step++) {
+                repeats.put(other + step, start + step);
+              }
+            }
+          }
+        }
+        more = word(tokens, end).equals(",");
+        start = end + 1;
+      }
+    }
+    return repeats;
+  }
+
+  private static int endOfKey(List<MatchResult> tokens, int start) {
+    int end = start;
+    int depth = 0;
+    while (end < tokens.size() && (depth > 0 || !AFTER_KEY.matcher(word(tokens, end)).matches())) {
+      String word = word(tokens, end++);
+      depth += word.matches("[(\\[]") ? 1 : word.matches("[)\\]]") ? -1 : 0;
+    }
+    return end;
   }
 
   private static String word(List<MatchResult> tokens, int at) {

@@ -1,5 +1,7 @@
 package org.deskfarm.sql.plan;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.deskfarm.sql.plan.ParsedStatement.word;
 
 import com.google.gson.JsonElement;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.PlanExpression.Form;
 
@@ -31,12 +34,16 @@ final class ParameterTrials {
     }
   }
 
-  record Cast(Type from, Type to) {}
+  /** One that is written stands in the statement. DuckDB adds the others. */
+  record Cast(Type from, Type to, boolean written) {}
 
   /** What DuckDB's plan has, before it is optimised. */
   record Binding(List<Cast> casts, int callsOnLists) {}
 
   private static final PlanExpression NULL = PlanExpression.newBuilder().setForm(Form.NULL).build();
+
+  private static final Pattern CAST = Pattern.compile("(?i)::|(try_)?cast\\b");
+  private static final String WRITTEN = "written";
 
   private final Map<String, PlanExpression> parameters;
   private final Function<Map<String, PlanExpression>, Optional<JsonObject>> binder;
@@ -79,6 +86,26 @@ final class ParameterTrials {
     return with(names, _ -> NULL);
   }
 
+  /** Marks the casts that the plan's statement spells out. */
+  static JsonObject markWritten(JsonObject plan, String statement) {
+    // DuckDB's locations count bytes.
+    String bytes = new String(statement.getBytes(UTF_8), ISO_8859_1);
+    List<JsonObject> written = new ArrayList<>();
+    SyntaxTrees.visit(
+        plan,
+        node -> {
+          if (word(node, "type").equals("operator_cast") && node.has("query_location")) {
+            double at = node.get("query_location").getAsDouble();
+            if (at < bytes.length()
+                && CAST.matcher(bytes).region((int) at, bytes.length()).lookingAt()) {
+              written.add(node);
+            }
+          }
+        });
+    written.forEach(cast -> cast.addProperty(WRITTEN, true));
+    return plan;
+  }
+
   private static Binding read(JsonObject plan) {
     List<Cast> casts = new ArrayList<>();
     List<JsonObject> calls = new ArrayList<>();
@@ -86,7 +113,11 @@ final class ParameterTrials {
         plan,
         node -> {
           if (word(node, "type").equals("operator_cast")) {
-            casts.add(new Cast(typeOf(node.getAsJsonArray("children").get(0)), typeOf(node)));
+            casts.add(
+                new Cast(
+                    typeOf(node.getAsJsonArray("children").get(0)),
+                    typeOf(node),
+                    node.has(WRITTEN)));
           } else if (node.has("qname")
               && node.has("children")
               && node.getAsJsonArray("children").asList().stream()

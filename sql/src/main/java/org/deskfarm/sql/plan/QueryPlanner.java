@@ -285,7 +285,8 @@ public final class QueryPlanner implements AutoCloseable {
                   setVariable(name, value);
                 }
               });
-          return trees().plan(parsed.withVariables(QueryParameters.listsAmong(tried)), false);
+          String text = parsed.withVariables(QueryParameters.listsAmong(tried));
+          return trees().plan(text, false).map(plan -> ParameterTrials.markWritten(plan, text));
         };
     Map<String, Integer> places = parsed.parameterPlaces();
     Map<String, PlanExpression> settled = UntypedParameters.settle(values, places, binder);

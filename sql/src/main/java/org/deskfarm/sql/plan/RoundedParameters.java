@@ -86,7 +86,7 @@ final class RoundedParameters {
   }
 
   /** Of a text, or the most of a list's. Negative if none spells a number. */
-  private static int decimalsOf(PlanExpression value) {
+  static int decimalsOf(PlanExpression value) {
     if (value.getType().getKind() != Kind.VARCHAR) {
       return value.getArgumentsList().stream()
           .mapToInt(RoundedParameters::decimalsOf)

@@ -70,8 +70,13 @@ final class UntypedParameters {
       List<String> alike,
       Map<String, PlanExpression> parameters,
       Map<String, PlanExpression> settled) {
-    int reading =
-        best(trials, alike, requireNonNull(parameters.get(alike.getFirst())).getArgumentsCount());
+    int readings = requireNonNull(parameters.get(alike.getFirst())).getArgumentsCount();
+    int decimals =
+        alike.stream()
+            .mapToInt(name -> RoundedParameters.decimalsOf(requireNonNull(parameters.get(name))))
+            .max()
+            .orElseThrow();
+    int reading = best(trials, alike, readings, decimals);
     alike.forEach(
         name -> settled.put(name, requireNonNull(parameters.get(name)).getArguments(reading)));
     return reading;
@@ -85,7 +90,7 @@ final class UntypedParameters {
   }
 
   /** If none fits, planning with the first one says why. */
-  private static int best(ParameterTrials trials, List<String> names, int readings) {
+  private static int best(ParameterTrials trials, List<String> names, int readings, int decimals) {
     int best = 0;
     Binding kept = null;
     for (int reading = 0; reading < readings; reading++) {
@@ -94,10 +99,10 @@ final class UntypedParameters {
       if (binding == null) {
         continue;
       }
-      if (kept == null || conversions(binding) < conversions(kept)) {
+      if (kept == null || conversions(binding, decimals) < conversions(kept, decimals)) {
         best = reading;
         kept = binding;
-      } else if (conversions(binding) == conversions(kept)
+      } else if (conversions(binding, decimals) == conversions(kept, decimals)
           && binding.callsOnLists() > kept.callsOnLists()) {
         throw new RefusedStatementException(
             "$%s came with no type, and may be a text or a list here. Write $%1$s::VARCHAR or $%1$s::VARCHAR[]."
@@ -107,8 +112,19 @@ final class UntypedParameters {
     return best;
   }
 
-  private static long conversions(Binding binding) {
-    return binding.casts().stream().filter(UntypedParameters::converts).count();
+  private static long conversions(Binding binding, int decimals) {
+    return binding.casts().stream()
+        .filter(cast -> converts(cast) && !isAskedAndExact(cast, decimals))
+        .count();
+  }
+
+  /** A statement that casts a text to a number may also want the text, as with the code '01'. */
+  private static boolean isAskedAndExact(Cast cast, int decimals) {
+    return cast.written()
+        && cast.to().isExact()
+        && !cast.from().list()
+        && !cast.to().list()
+        && cast.to().scale() >= decimals;
   }
 
   /** A DOUBLE is read best from its text, and dates and the like have no other reading. */

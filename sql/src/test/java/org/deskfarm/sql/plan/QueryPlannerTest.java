@@ -240,6 +240,22 @@ class QueryPlannerTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT c FROM '/a' JOIN (VALUES ($x)) m(c) ON c::INT = id",
+        "SELECT '\u00e9', c FROM '/a' JOIN (SELECT $x) m(c) ON CAST(c AS DECIMAL(9, 2)) = id",
+        "SELECT $x AS c FROM '/a' WHERE id = $x::INT OR id + 1 = $x::INT"
+      })
+  void aParameterWithNoTypeStaysTextThoughItIsAlsoCast(String select) {
+    PlanExpression code =
+        QueryParameters.untyped(List.of(QueryParameters.typed("'01'"), QueryParameters.typed("1")));
+
+    assertThat(TWINS.chain(TWINS.plan(select, Map.of("x", code), Twins.Limits.SHUFFLED)).run())
+        .isNotEmpty()
+        .isEqualTo(TWINS.plain().run(select.replace("$x", "'01'")));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"id::VARCHAR <> $x", "id / 2 > $x", "id::DECIMAL(9, 1) > $x"})
   void textThatLosesNothingIsTaken(String condition) {
     String count = "SELECT count(*) FROM '/a' WHERE " + condition;
